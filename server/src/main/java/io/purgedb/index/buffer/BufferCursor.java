@@ -62,14 +62,6 @@ final class BufferCursor implements TermPostings, PostingCursor {
     return postings[index] & 0xFF;
   }
 
-  @Override
-  public void addFrequencies(int start, int end, int[] sums) {
-    advanceTo(start);
-    for (; index < postings.length && postings[index] >>> 16 < end; index++) {
-      sums[(postings[index] >>> 16) - start] += getFrequency();
-    }
-  }
-
   private int getFirstToken(int posting) {
     return tokenStarts[posting >>> 16] + (posting >>> 8 & 0xFF) * BufferPostings.POSITION_STEP;
   }

@@ -31,6 +31,17 @@ public final class Bitmaps {
     return count + countInLastWord(words, endIndex) - countInLastWord(words, startIndex);
   }
 
+  /** Clears the bits of {@code words} that {@code mask} lacks, and counts the others. */
+  public static int retainBits(long[] words, long[] mask) {
+    long count = 0;
+    for (int index = 0; index < words.length; index++) {
+      long word = words[index] & mask[index];
+      words[index] = word;
+      count += Long.bitCount(word);
+    }
+    return (int) count;
+  }
+
   /** Sets or clears the bits from {@code startIndex} up to, not including, {@code endIndex}. */
   public static void fillRange(long[] words, int startIndex, int endIndex, boolean isSet) {
     for (int index = startIndex; index < endIndex; index = (index | 63) + 1) {

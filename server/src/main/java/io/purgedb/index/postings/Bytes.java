@@ -33,6 +33,18 @@ public final class Bytes {
     INT.set(bytes, offset, value);
   }
 
+  public static char getChar(byte[] bytes, int offset) {
+    return (char) CHAR.get(bytes, offset);
+  }
+
+  /** Copies {@code count} numbers to {@code target} from {@code targetIndex} on. */
+  public static void copyLongs(
+      byte[] source, int sourceOffset, long[] target, int targetIndex, int count) {
+    for (int index = 0; index < count; index++) {
+      target[targetIndex + index] = getLong(source, sourceOffset + index * Long.BYTES);
+    }
+  }
+
   public static void setChar(byte[] bytes, int offset, int value) {
     CHAR.set(bytes, offset, (char) value);
   }

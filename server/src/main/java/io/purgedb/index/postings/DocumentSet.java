@@ -2,7 +2,10 @@ package io.purgedb.index.postings;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +37,16 @@ public final class DocumentSet {
   /** A set with more than this fraction of its range is built as a bitmap. */
   private static final int MAX_ARRAY_SHARE_DIVISOR = 256;
 
-  private final int start;
-  private final int end;
+  /** A binary search costs as much as preparing a bitmap for this many documents. */
+  private static final int DOCUMENTS_PER_SEARCH = 2048;
+
+  private static final int MAX_LINEAR_SEARCH_LENGTH = 64;
+
+  /** The words of a {@link BitmapSource} that are copied at a time. */
+  private static final int BLOCK_WORD_COUNT = 128;
+
+  public final int start;
+  public final int end;
   private final int[] numbers;
   private final int size;
 
@@ -114,6 +125,158 @@ public final class DocumentSet {
     return count;
   }
 
+  /**
+   * Fills {@code target}, as far as it reaches, with the members from {@code startNumber} up to
+   * {@code endNumber}, and returns their count.
+   */
+  public int listMembers(int startNumber, int endNumber, int[] target) {
+    int count = 0;
+    if (words == null) {
+      for (int index = findMember(0, startNumber);
+          index < size && numbers[index] < endNumber && count < target.length;
+          index++) {
+        target[count++] = numbers[index];
+      }
+      return count;
+    }
+    int limit = Math.min(end, endNumber);
+    for (int next = Math.max(start, startNumber); next < limit; next = (next | 63) + 1) {
+      int base = next & -Long.SIZE;
+      long word = words[(base - getBase()) >>> 6] & -1L << next;
+      for (word &= limit - base < Long.SIZE ? ~(-1L << limit) : -1; word != 0; word &= word - 1) {
+        if (count == target.length) {
+          return count;
+        }
+        target[count++] = base + Long.numberOfTrailingZeros(word);
+      }
+    }
+    return count;
+  }
+
+  /**
+   * Moves the members among the first {@code count} of {@code tested}, which ascend within the
+   * range, to the front together with their {@code values}, and counts them.
+   */
+  public int retainMembers(int[] tested, double[] values, int count) {
+    int keptCount = 0;
+    int base = getBase();
+    for (int index = 0, memberIndex = 0; index < count; index++) {
+      int number = tested[index];
+      tested[keptCount] = number;
+      values[keptCount] = values[index];
+      if (words != null) {
+        keptCount += (int) (words[(number - base) >>> 6] >>> number) & 1;
+      } else {
+        memberIndex = findMember(memberIndex, number);
+        keptCount += memberIndex < size && numbers[memberIndex] == number ? 1 : 0;
+      }
+    }
+    return keptCount;
+  }
+
+  /** Returns the first index from {@code startIndex} on with at least {@code number}. */
+  private int findMember(int startIndex, int number) {
+    int index = startIndex;
+    if (index + MAX_LINEAR_SEARCH_LENGTH < size
+        && numbers[index + MAX_LINEAR_SEARCH_LENGTH] < number) {
+      index = Arrays.binarySearch(numbers, index, size, number);
+      return index >= 0 ? index : -index - 1;
+    }
+    while (index < size && numbers[index] < number) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Returns whether the set is a bitmap, or large enough that a conversion to one pays. */
+  public boolean testsQuickly() {
+    return words != null || size > (end - start) / DOCUMENTS_PER_SEARCH;
+  }
+
+  private long[] toBitmap() {
+    if (words != null) {
+      return words;
+    }
+    long[] bitmap = new long[getWordCount()];
+    int base = getBase();
+    for (int index = 0; index < size; index++) {
+      Bitmaps.setBit(bitmap, numbers[index] - base);
+    }
+    return bitmap;
+  }
+
+  /** Returns the members that are in {@code source}. */
+  public DocumentSet intersectWith(BitmapSource source) throws IOException {
+    int count = 0;
+    if (words == null) {
+      int[] kept = new int[size];
+      for (int index = 0; index < size; index++) {
+        int number = numbers[index];
+        kept[count] = number;
+        count += (int) (source.readWord(number >>> 6) >>> number) & 1;
+      }
+      return new DocumentSet(start, end, kept, count, null);
+    }
+    long[] kept = new long[getWordCount()];
+    source.readWords(start >>> 6, kept, kept.length);
+    return new DocumentSet(start, end, EMPTY.numbers, Bitmaps.retainBits(kept, words), kept);
+  }
+
+  /** Returns the members that are in the list of the newly opened {@code cursor}. */
+  public DocumentSet intersectWith(PostingCursor cursor) throws IOException {
+    int[] kept = new int[size];
+    listMembers(start, end, kept);
+    int count = 0;
+    for (int index = 0; index < size; index++) {
+      int number = kept[index];
+      kept[count] = number;
+      count += cursor.advanceTo(number) == number ? 1 : 0;
+    }
+    return new DocumentSet(start, end, kept, count, null);
+  }
+
+  /** Returns an empty subset that will get about {@code expectedCount} numbers to test. */
+  public Selection createSelection(int expectedCount) {
+    return new Selection(expectedCount);
+  }
+
+  /** Collects the members among ascending numbers, as an array. */
+  public final class Selection {
+    private final long[] bitmap = toBitmap();
+    private int[] selected;
+    private int selectedCount;
+
+    private Selection(int expectedCount) {
+      selected = new int[Math.min(expectedCount, size + PostingSink.PAGE_LENGTH)];
+    }
+
+    /** Tests the first {@code count} of {@code tested}, which may lie outside the range. */
+    public void addMembers(int[] tested, int count) {
+      int first = 0;
+      int last = count;
+      while (first < last && tested[first] < start) {
+        first++;
+      }
+      while (first < last && tested[last - 1] >= end) {
+        last--;
+      }
+      int[] target = IntArrays.grow(selected, selectedCount + last - first, selectedCount);
+      int targetCount = selectedCount;
+      int baseIndex = start >>> 6;
+      for (int index = first; index < last; index++) {
+        int number = tested[index];
+        target[targetCount] = number;
+        targetCount += (int) (bitmap[(number >>> 6) - baseIndex] >>> number) & 1;
+      }
+      selected = target;
+      selectedCount = targetCount;
+    }
+
+    public DocumentSet build() {
+      return new DocumentSet(start, end, selected, selectedCount, null);
+    }
+  }
+
   /** Tests the members in ascending order. */
   public DocumentSet selectMembers(MemberTest isSelected) throws IOException {
     Builder selected = new Builder(start, end);
@@ -150,14 +313,32 @@ public final class DocumentSet {
     return words == null ? this : new DocumentSet(start, end, numbers, size, words.clone());
   }
 
-  public DocumentSet unionWith(DocumentSet other) {
-    if (isEmpty() || other.isEmpty()) {
-      return isEmpty() ? other : this;
+  public static DocumentSet uniteAll(List<DocumentSet> sets) {
+    DocumentSet first = EMPTY;
+    Builder union = null;
+    for (DocumentSet set : sets) {
+      if (first.isEmpty()) {
+        first = set;
+      } else if (!set.isEmpty()) {
+        if (union == null) {
+          union = first.createBuilder();
+          union.addSet(first);
+        }
+        union.addSet(set);
+      }
     }
-    Builder union = createBuilder();
-    union.addSet(this);
-    union.addSet(other);
-    return union.build();
+    return union == null ? first : union.build();
+  }
+
+  /** Returns {@link #EMPTY} for no {@code sets}. */
+  public static DocumentSet intersectAll(List<DocumentSet> sets) {
+    List<DocumentSet> sorted = new ArrayList<>(sets);
+    sorted.sort(Comparator.comparingInt(DocumentSet::getSize));
+    DocumentSet common = sorted.isEmpty() ? EMPTY : sorted.getFirst();
+    for (int index = 1; index < sorted.size(); index++) {
+      common = common.intersectWith(sorted.get(index));
+    }
+    return common;
   }
 
   /** The result never depends on a wrapped bitmap. */
@@ -176,20 +357,23 @@ public final class DocumentSet {
 
   private DocumentSet filterBy(DocumentSet other, boolean keepsMembers) {
     if (words == null) {
+      long[] bitmap = other.words != null || testsQuickly() ? other.toBitmap() : null;
+      int base = getBase();
+      int inversion = keepsMembers ? 0 : 1;
       int[] kept = new int[size];
       int count = 0;
       for (int index = 0; index < size; index++) {
-        kept[count] = numbers[index];
-        count += other.contains(numbers[index]) == keepsMembers ? 1 : 0;
+        int number = numbers[index];
+        kept[count] = number;
+        count +=
+            inversion
+                ^ (bitmap != null
+                    ? (int) (bitmap[(number - base) >>> 6] >>> number) & 1
+                    : ~Arrays.binarySearch(other.numbers, 0, other.size, number) >>> 31);
       }
       return new DocumentSet(start, end, kept, count, null);
     }
-    long[] otherWords = other.words;
-    if (otherWords == null) {
-      Builder bitmap = createBuilder();
-      otherWords = bitmap.convertToBitmap();
-      bitmap.addSet(other);
-    }
+    long[] otherWords = other.toBitmap();
     long inversion = keepsMembers ? 0 : -1;
     long[] kept = new long[getWordCount()];
     for (int index = 0; index < kept.length; index++) {
@@ -267,13 +451,15 @@ public final class DocumentSet {
       }
     }
 
-    /** Adds a little-endian bitmap whose first bit is {@code firstNumber}, a multiple of 64. */
-    public void addBitmap(byte[] bytes, int offset, int wordCount, int firstNumber) {
+    public void addBitmap(BitmapSource source) throws IOException {
       long[] bitmap = convertToBitmap();
-      int shift = (firstNumber - base) >> 6;
-      int endIndex = Math.min(wordCount, bitmap.length - shift);
-      for (int index = Math.max(0, -shift); index < endIndex; index++) {
-        bitmap[index + shift] |= Bytes.getLong(bytes, offset + index * Long.BYTES);
+      long[] block = new long[Math.min(BLOCK_WORD_COUNT, bitmap.length)];
+      for (int first = 0; first < bitmap.length; first += block.length) {
+        int count = Math.min(block.length, bitmap.length - first);
+        source.readWords((base >>> 6) + first, block, count);
+        for (int index = 0; index < count; index++) {
+          bitmap[first + index] |= block[index];
+        }
       }
     }
 
@@ -301,10 +487,8 @@ public final class DocumentSet {
       if (bitmap == null || otherWords == null) {
         return build().intersectWith(other);
       }
-      for (int index = 0; index < bitmap.length; index++) {
-        bitmap[index] &= otherWords[index];
-      }
-      return build();
+      return new DocumentSet(
+          start, end, EMPTY.numbers, Bitmaps.retainBits(bitmap, otherWords), bitmap);
     }
 
     /** The builder must not be used afterwards. */

@@ -15,10 +15,27 @@ public interface PostingCursor {
   int getFrequency();
 
   /**
-   * Adds the frequency in each document from {@code start} up to {@code end} to {@code sums}, at
-   * its number minus {@code start}, and moves beyond those documents.
+   * Fills {@code numbers} and {@code frequencies}, as far as they reach, with the postings from
+   * {@code start} up to {@code end}, and returns their count. It may move to the next posting.
    */
-  void addFrequencies(int start, int end, int[] sums) throws IOException;
+  default int readPostings(int start, int end, int[] numbers, int[] frequencies)
+      throws IOException {
+    int count = 0;
+    for (int number = advanceTo(start);
+        number < end && count < numbers.length;
+        number = advanceTo(number + 1)) {
+      numbers[count] = number;
+      frequencies[count++] = getFrequency();
+    }
+    return count;
+  }
+
+  /** Sets the frequency, or 0, for each of the first {@code count} ascending {@code numbers}. */
+  default void readFrequencies(int[] numbers, int count, int[] frequencies) throws IOException {
+    for (int index = 0; index < count; index++) {
+      frequencies[index] = advanceTo(numbers[index]) == numbers[index] ? getFrequency() : 0;
+    }
+  }
 
   /** Replaces {@code positions} by those of the term in the current document, ascending. */
   void readPositions(IntArrayList positions) throws IOException;

@@ -10,6 +10,13 @@ public interface TermPostings {
 
   void addDocumentsTo(DocumentSet.Builder documents) throws IOException;
 
+  /** Returns the members of {@code documents} with the term, which wrap no bitmap. */
+  default DocumentSet intersectWith(DocumentSet documents) throws IOException {
+    DocumentSet.Builder builder = documents.createBuilder();
+    addDocumentsTo(builder);
+    return builder.buildIntersection(documents);
+  }
+
   PostingCursor openCursor() throws IOException;
 
   /** Returns whether {@link #findPair} applies to {@code next}, a word of the same field. */
@@ -20,5 +27,14 @@ public interface TermPostings {
   /** Returns the list of {@link PairTerms}, or null if {@code next} never follows this word. */
   default @Nullable TermPostings findPair(TermPostings next) throws IOException {
     throw new UnsupportedOperationException("only the words of a segment are paired");
+  }
+
+  /** Returns an upper bound of the {@link Shares} of the postings under {@code averageLength}. */
+  default double getMaxShare(int averageLength) {
+    return 1;
+  }
+
+  default PageBounds readPageBounds(int averageLength) throws IOException {
+    return PageBounds.NONE;
   }
 }

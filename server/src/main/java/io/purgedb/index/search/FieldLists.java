@@ -1,7 +1,6 @@
 package io.purgedb.index.search;
 
 import io.purgedb.index.postings.DocumentSet;
-import io.purgedb.index.postings.PostingCursor;
 import io.purgedb.index.postings.TermPostings;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
@@ -18,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 record FieldLists(
     List<TermPostings> words, List<TermPostings> pairs, @Nullable DocumentSet candidates) {
-  /** Testing a document against a list costs as much as reading this many postings of it. */
-  private static final int POSTINGS_PER_PROBE = 512;
 
   static FieldLists createForWords(List<TermPostings> words) {
     return new FieldLists(words, List.of(), null);
@@ -56,17 +53,7 @@ record FieldLists(
       throws IOException {
     DocumentSet common = scope;
     for (int index : sortByRarity(postings)) {
-      TermPostings list = postings.get(index);
-      if (common.isEmpty()) {
-        break;
-      } else if (common.getSize() < list.estimateCount() / POSTINGS_PER_PROBE) {
-        PostingCursor cursor = list.openCursor();
-        common = common.selectMembers(number -> cursor.advanceTo(number) == number);
-      } else {
-        DocumentSet.Builder documents = scope.createBuilder();
-        list.addDocumentsTo(documents);
-        common = documents.buildIntersection(common);
-      }
+      common = postings.get(index).intersectWith(common);
     }
     return common;
   }

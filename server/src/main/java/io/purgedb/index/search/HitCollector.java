@@ -1,7 +1,10 @@
 package io.purgedb.index.search;
 
+import io.purgedb.index.analysis.Query;
 import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.IndexPart;
+import io.purgedb.index.postings.PostingCursor;
+import io.purgedb.index.postings.PostingSink;
 import io.purgedb.model.DocumentKey;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
@@ -28,6 +31,33 @@ final class HitCollector {
   /** The key of {@code hit} is only a prefix. */
   private record Candidate(SearchResult.Hit hit, IndexPart part, int number) {}
 
+  /**
+   * What the count has found out about the possible matches of a part.
+   *
+   * @param documents a superset of the matches
+   * @param verified the matches below {@code verifiedEnd} that are not {@code certain}
+   */
+  private record CountedPart(
+      PartMatches part,
+      DocumentSet documents,
+      DocumentSet certain,
+      DocumentSet verified,
+      int verifiedEnd) {
+    /** Returns whether a member of {@link #documents} matches. */
+    boolean matchesDocument(int number) throws IOException {
+      if (documents.getSize() == certain.getSize() || certain.contains(number)) {
+        return true;
+      }
+      return number < verifiedEnd ? verified.contains(number) : part.verifyMatch(number);
+    }
+  }
+
+  /** Fewer documents are scored without a {@link CompetitiveScan}. */
+  private static final int MIN_SCANNED_COUNT = 32;
+
+  /** A {@link CompetitiveScan} passes over this many documents in the time of one score. */
+  private static final int SCANNED_COUNT_PER_SCORE = 16;
+
   /** Up to this many times the count limit, verifying all documents is cheap enough. */
   private static final int VERIFICATIONS_PER_COUNTED_MATCH = 8;
 
@@ -43,6 +73,10 @@ final class HitCollector {
   private final long countLimit;
   private final int[] frequencies;
   private final int[] clausesByRarity;
+
+  /** For each scored clause, whether every match has it. */
+  private final boolean[] isRequired;
+
   private final byte[] @Nullable [] noValues;
   private final boolean usesValues;
 
@@ -76,9 +110,11 @@ final class HitCollector {
     clausesByRarity = new int[frequencies.length];
     Arrays.setAll(clausesByRarity, clause -> clause);
     LongArrays.quickSortIndirect(clausesByRarity, statistics.documentFrequencies());
+    List<Query> clauses = request.listScoredClauses();
+    isRequired = new boolean[frequencies.length];
+    markRequired(request.query(), clauses);
     long possibleCount = 0;
     for (PartMatches part : parts) {
-
       matchCount += part.getCertainMatches().getSize();
       possibleCount += part.getPossibleMatches().getSize();
     }
@@ -101,6 +137,14 @@ final class HitCollector {
     maxCandidateCount = request.limit();
   }
 
+  private void markRequired(Query query, List<Query> clauses) {
+    if (query instanceof Query.And(List<Query> operands)) {
+      operands.forEach(operand -> markRequired(operand, clauses));
+    } else if (clauses.contains(query)) {
+      isRequired[clauses.indexOf(query)] = true;
+    }
+  }
+
   private static SortOrder.Position createPosition(
       double score, byte[] @Nullable [] values, char keyPrefix) {
     return new SortOrder.Position(score, values, new DocumentKey((long) keyPrefix << 48, 0));
@@ -108,72 +152,131 @@ final class HitCollector {
 
   /** Returns the cost of {@link #collectHits} for each word of the query, in scored documents. */
   long estimateCost() {
-    long cost = 0;
+    long possibleCount = 0;
+    long uncertainCount = 0;
     for (PartMatches part : parts) {
-      long possibleCount = part.getPossibleMatches().getSize();
-      cost += needsVisit(part) ? possibleCount : 0;
-      cost += SCORES_PER_VERIFICATION * (possibleCount - part.getCertainMatches().getSize());
+      possibleCount += part.getPossibleMatches().getSize();
+      uncertainCount += part.getPossibleMatches().getSize() - part.getCertainMatches().getSize();
     }
-    return cost;
+    long scoreCount = needsVisits() ? possibleCount : 0;
+    if (skipsDocuments()) {
+      // A single list is scored in about one page for each hit.
+      boolean skipsPages = frequencies.length == 1 && !request.mayTakeLong();
+      long scannedCount =
+          skipsPages
+              ? Math.min(possibleCount, 4L * request.limit() * PostingSink.PAGE_LENGTH)
+              : possibleCount;
+      scoreCount =
+          request.after() != null
+              ? possibleCount
+              : Math.min(
+                  possibleCount, scannedCount / SCANNED_COUNT_PER_SCORE + 8L * request.limit());
+    }
+    long verificationCount =
+        countLimit == Long.MAX_VALUE
+            ? uncertainCount
+            : Math.min(uncertainCount, VERIFICATIONS_PER_COUNTED_MATCH * countLimit);
+    return scoreCount + SCORES_PER_VERIFICATION * verificationCount;
   }
 
-  private boolean needsVisit(PartMatches part) {
-    return request.limit() > 0 || !request.facets().isEmpty() || !isExact(part);
+  private boolean needsVisits() {
+    return request.limit() > 0 || !request.facets().isEmpty();
   }
 
-  private static boolean isExact(PartMatches part) {
-    return part.getPossibleMatches().getSize() == part.getCertainMatches().getSize();
+  private boolean skipsDocuments() {
+    return isScoreOrder && request.limit() > 0 && request.facets().isEmpty();
   }
 
   HitCollector collectHits() throws IOException {
+    List<CountedPart> countedParts = new ArrayList<>(parts.size());
+    long documentCount = 0;
     for (PartMatches part : parts) {
-      if (needsVisit(part) && !part.getPossibleMatches().isEmpty()) {
-        visitPart(part);
+      CountedPart counted = countMatches(part);
+      if (!counted.documents.isEmpty() && needsVisits()) {
+        countedParts.add(counted);
+        documentCount += counted.documents.getSize();
+      }
+    }
+    if (skipsDocuments() && documentCount >= MIN_SCANNED_COUNT) {
+      scanCompetitive(countedParts);
+    } else {
+      for (CountedPart counted : countedParts) {
+        visitPart(counted);
       }
     }
     truncateCandidates();
     return this;
   }
 
-  private void visitPart(PartMatches part) throws IOException {
+  /** Verifies the possible matches of {@code part} in ascending order, up to the count limit. */
+  private CountedPart countMatches(PartMatches part) throws IOException {
+    DocumentSet possible = part.getPossibleMatches();
     DocumentSet certain = part.getCertainMatches();
-    boolean isExact = isExact(part);
-    ScoreFilter filter =
-        isScoreOrder && request.limit() > 0 && request.facets().isEmpty()
-            ? ScoreFilter.tryCreate(part, weights)
-            : null;
-    part.getPossibleMatches()
-        .visitWindows(
-            ScoreFilter.WINDOW_LENGTH,
-            (numbers, count) -> {
-              int keptCount = count;
-              if (filter != null && threshold != null && (isExact || !isCountExact)) {
-                keptCount = filter.retainCompetitive(numbers, count, threshold);
-              }
-              for (int index = 0; index < keptCount; index++) {
-                visitDocument(part, numbers[index], isExact || certain.contains(numbers[index]));
-              }
-            });
+    if (possible.getSize() == certain.getSize() || matchCount >= countLimit) {
+      isCountExact &= possible.getSize() == certain.getSize();
+      return new CountedPart(part, possible, certain, DocumentSet.EMPTY, 0);
+    }
+    DocumentSet uncertain = possible.subtract(certain);
+    DocumentSet.Builder verified = possible.createBuilder();
+    int[] numbers = new int[Math.min(uncertain.getSize(), PostingSink.PAGE_LENGTH)];
+    for (int start = 0, count;
+        (count = uncertain.listMembers(start, PostingCursor.END, numbers)) > 0;
+        start = numbers[count - 1] + 1) {
+      for (int index = 0; index < count; index++) {
+        if (matchCount >= countLimit) {
+          isCountExact = false;
+          return new CountedPart(part, possible, certain, verified.build(), numbers[index]);
+        }
+        part.seekDocument(numbers[index]);
+        if (part.verifyMatch(numbers[index])) {
+          verified.addNumber(numbers[index]);
+          matchCount++;
+        }
+      }
+    }
+    DocumentSet matches = DocumentSet.uniteAll(List.of(certain, verified.build()));
+    return new CountedPart(part, matches, matches, DocumentSet.EMPTY, 0);
   }
 
-  private void visitDocument(PartMatches part, int number, boolean isCertain) throws IOException {
-    boolean isMatch = isCertain;
-    if (!isCertain && matchCount < countLimit) {
-      if (!part.verifyMatch(number)) {
-        return;
-      }
-      matchCount++;
-      isMatch = true;
+  private void scanCompetitive(List<CountedPart> countedParts) throws IOException {
+    int leadClause = frequencies.length == 0 ? -1 : clausesByRarity[0];
+    for (int index = clausesByRarity.length - 1; index >= 0; index--) {
+      leadClause = isRequired[clausesByRarity[index]] ? clausesByRarity[index] : leadClause;
     }
-    isCountExact &= isMatch;
-    if (!request.facets().isEmpty()) {
-      facets.addDocument(request.facets(), part.seekValues(number));
+    boolean isLeadRequired = leadClause >= 0 && isRequired[leadClause];
+    List<RankedPart> rankedParts = new ArrayList<>(countedParts.size());
+    for (CountedPart counted : countedParts) {
+      rankedParts.add(
+          new RankedPart(
+              counted.part,
+              counted.documents,
+              new ScoredLists(counted.part, weights, leadClause, isLeadRequired),
+              number -> visitDocument(counted, number)));
     }
-    if (request.limit() == 0) {
-      return;
-    }
-    if (readFrequencies(part, number) && (isMatch || part.verifyMatch(number))) {
-      offerMatch(part, number);
+    CandidateBatch batch =
+        new CandidateBatch(weights.averageLength(), request.limit(), () -> threshold);
+    new CompetitiveScan(rankedParts, batch, request.limit()).scanParts();
+  }
+
+  /** With facets there is no count limit, so all documents of {@code counted} match. */
+  private void visitPart(CountedPart counted) throws IOException {
+    PartMatches part = counted.part;
+    counted.documents.visitMembers(
+        number -> {
+          if (!request.facets().isEmpty()) {
+            part.seekDocument(number);
+            facets.addDocument(request.facets(), part.seekValues(number));
+          }
+          if (request.limit() > 0) {
+            visitDocument(counted, number);
+          }
+        });
+  }
+
+  private void visitDocument(CountedPart counted, int number) throws IOException {
+    counted.part.seekDocument(number);
+    if (readFrequencies(counted.part, number) && counted.matchesDocument(number)) {
+      offerMatch(counted.part, number);
     }
   }
 
@@ -213,7 +316,7 @@ final class HitCollector {
   private void offerMatch(PartMatches part, int number) throws IOException {
     for (int clause = 0; clause < frequencies.length; clause++) {
       ClauseMatches matches = part.scoredMatches[clause];
-      if (matches.needsPositions() && !matches.matchesDocument(number)) {
+      if (!isRequired[clause] && matches.needsPositions() && !matches.matchesDocument(number)) {
         frequencies[clause] = 0;
       }
     }
@@ -231,13 +334,13 @@ final class HitCollector {
         new SearchResult.Hit(
             part.getShard.applyAsInt(number), position, lengthCode, frequencies.clone());
     (startOrder == 0 ? startCandidates : candidates).add(new Candidate(hit, part.part, number));
-    if (candidates.size() > maxCandidateCount) {
+    if (candidates.size() >= maxCandidateCount) {
       truncateCandidates();
     }
   }
 
   private void truncateCandidates() {
-    if (candidates.size() <= request.limit()) {
+    if (candidates.size() < request.limit() || candidates.isEmpty()) {
       return;
     }
     candidates.sort((first, second) -> order.compare(first.hit.position(), second.hit.position()));
@@ -246,7 +349,7 @@ final class HitCollector {
       candidates.removeLast();
     }
     threshold = last;
-    maxCandidateCount = candidates.size() * 3L / 2;
+    maxCandidateCount = candidates.size() + candidates.size() / 8L + 1;
   }
 
   /** Runs on the event loop, while the ordinals of the hits are still valid. */

@@ -14,7 +14,7 @@ import io.purgedb.model.Partition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +65,7 @@ final class PartMatches {
 
   private final Bounds root;
   private @Nullable ValueCursor values;
+  private int currentNumber;
 
   PartMatches(
       SearchRequest request,
@@ -140,27 +141,25 @@ final class PartMatches {
   }
 
   private Bounds combineClauses(List<Query> clauses, boolean needsAll) throws IOException {
-    BinaryOperator<DocumentSet> operator =
-        needsAll ? DocumentSet::intersectWith : DocumentSet::unionWith;
+    List<DocumentSet> possibleSets = new ArrayList<>(clauses.size());
+    List<DocumentSet> certainSets = new ArrayList<>(clauses.size());
     // The exact clauses cannot decide on a document between the combined bounds.
     List<Bounds> inexactClauses = new ArrayList<>();
-    DocumentSet possible = DocumentSet.EMPTY;
-    DocumentSet certain = DocumentSet.EMPTY;
-    for (int index = 0; index < clauses.size(); index++) {
-      Bounds next = evaluateQuery(clauses.get(index));
+    for (Query clause : clauses) {
+      Bounds next = evaluateQuery(clause);
+      if (needsAll && next.possible.isEmpty()) {
+        return Bounds.NONE;
+      }
       if (!next.isExact()) {
         inexactClauses.add(next);
       }
-      possible = index == 0 ? next.possible : operator.apply(possible, next.possible);
-      if (inexactClauses.isEmpty()) {
-        certain = possible;
-      } else {
-        certain = index == 0 ? next.certain : operator.apply(certain, next.certain);
-      }
-      if (needsAll && possible.isEmpty()) {
-        return Bounds.NONE;
-      }
+      possibleSets.add(next.possible);
+      certainSets.add(next.certain);
     }
+    Function<List<DocumentSet>, DocumentSet> combineSets =
+        needsAll ? DocumentSet::intersectAll : DocumentSet::uniteAll;
+    DocumentSet possible = combineSets.apply(possibleSets);
+    DocumentSet certain = inexactClauses.isEmpty() ? possible : combineSets.apply(certainSets);
     return new Bounds(
         possible,
         certain,
@@ -202,10 +201,22 @@ final class PartMatches {
         && !root.possible.isEmpty();
   }
 
-  /** Prepares a new pass over the documents, on a thread that may block. */
-  void restartBlocking() {
+  /** Permits reads for document {@code number}, even if it precedes the previous one. */
+  void seekDocument(int number) {
+    if (number < currentNumber) {
+      rewindCursors();
+    }
+    currentNumber = number;
+  }
+
+  private void rewindCursors() {
     allMatches.forEach(ClauseMatches::rewindCursors);
     values = null;
+  }
+
+  /** Prepares a new pass over the documents, on a thread that may block. */
+  void restartBlocking() {
+    rewindCursors();
     if (reader instanceof SegmentReader segmentReader) {
       segmentReader.allowBlocking();
     }

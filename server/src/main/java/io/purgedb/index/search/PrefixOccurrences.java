@@ -21,19 +21,15 @@ final class PrefixOccurrences implements TermPostings, PostingCursor {
   /** Adds the occurrences in the documents of {@code scope}, and returns their number. */
   int addTerm(TermPostings postings, DocumentSet scope) throws IOException {
     int startCount = occurrences.size();
-    DocumentSet.Builder documents = scope.createBuilder();
-    postings.addDocumentsTo(documents);
+    DocumentSet documents = postings.intersectWith(scope);
     PostingCursor cursor = postings.openCursor();
     IntArrayList positions = new IntArrayList();
-    documents
-        .build()
-        .intersectWith(scope)
-        .visitMembers(
-            number -> {
-              cursor.advanceTo(number);
-              cursor.readPositions(positions);
-              positions.forEach((int position) -> occurrences.add((long) number << 32 | position));
-            });
+    documents.visitMembers(
+        number -> {
+          cursor.advanceTo(number);
+          cursor.readPositions(positions);
+          positions.forEach((int position) -> occurrences.add((long) number << 32 | position));
+        });
     return occurrences.size() - startCount;
   }
 
@@ -76,13 +72,6 @@ final class PrefixOccurrences implements TermPostings, PostingCursor {
       count++;
     }
     return count;
-  }
-
-  @Override
-  public void addFrequencies(int start, int end, int[] sums) {
-    for (advanceTo(start); getNumber(index) < end; index++) {
-      sums[getNumber(index) - start]++;
-    }
   }
 
   @Override

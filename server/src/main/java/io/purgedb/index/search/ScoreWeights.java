@@ -1,6 +1,7 @@
 package io.purgedb.index.search;
 
 import io.purgedb.index.postings.LengthCodes;
+import io.purgedb.index.postings.Shares;
 import java.util.Arrays;
 
 /**
@@ -11,17 +12,8 @@ import java.util.Arrays;
  * @param inverseFrequencies one for each of {@link Query#listScoredClauses}
  */
 public record ScoreWeights(int averageLength, float[] inverseFrequencies) {
-  /** A clause counts at most this many times in a document. */
-  private static final int MAX_FREQUENCY = 255;
-
   /** The number of words that {@link Statistics#omitDocuments} gives as the average length. */
   private static final int ASSUMED_AVERAGE_LENGTH = 64;
-
-  private static final float K1 = 1.2f;
-  private static final float B = 0.75f;
-
-  /** Covers the rounding errors of two scores. */
-  private static final double ROUNDING_MARGIN = 1 + 1e-6;
 
   /**
    * The live documents that a search covers.
@@ -55,23 +47,12 @@ public record ScoreWeights(int averageLength, float[] inverseFrequencies) {
   /** A query without a scored clause gives every document the score 1. */
   public double computeScore(byte lengthCode, int[] frequencies) {
     double score = frequencies.length == 0 ? 1 : 0;
+    float norm = Shares.computeNorm(lengthCode, averageLength);
     for (int clause = 0; clause < frequencies.length; clause++) {
       // The product is exact, so the weight of a single clause does not affect the order.
-      score +=
-          (double) inverseFrequencies[clause]
-              * computeShare(frequencies[clause], lengthCode, getLengthFactor());
+      score += (double) inverseFrequencies[clause] * Shares.computeShare(frequencies[clause], norm);
     }
     return score;
-  }
-
-  float getLengthFactor() {
-    return K1 * B / averageLength;
-  }
-
-  /** Returns the fraction of a clause's weight that a document gets. */
-  static float computeShare(int frequency, byte lengthCode, float lengthFactor) {
-    float count = Math.min(frequency, MAX_FREQUENCY);
-    return count / (count + (K1 * (1 - B) + lengthFactor * LengthCodes.decodeLength(lengthCode)));
   }
 
   /** Returns whether {@code other} puts any documents into the same order. */
@@ -91,9 +72,11 @@ public record ScoreWeights(int averageLength, float[] inverseFrequencies) {
       maxRatio = Math.max(maxRatio, inverseFrequencies[clause] / otherWeight);
       otherSum += otherWeight;
     }
-    // A higher average length raises each clause's share by a concave function of that share.
-    double lengthRatio = Math.max(1, (double) averageLength / other.averageLength);
-    double gain = lengthRatio / (1 + (lengthRatio - 1) * otherScore / otherSum);
-    return otherScore * maxRatio * gain * ROUNDING_MARGIN;
+    // The bound of a share is concave, so equal shares in all clauses gain the most.
+    return otherSum == 0
+        ? otherScore
+        : Shares.scaleBound(otherScore / otherSum, other.averageLength, averageLength)
+            * otherSum
+            * maxRatio;
   }
 }

@@ -7,6 +7,7 @@ import io.purgedb.index.postings.LengthCodes;
 import io.purgedb.index.postings.PostingCursor;
 import io.purgedb.index.postings.PostingSink;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,22 +16,27 @@ import org.jspecify.annotations.Nullable;
 final class PostingReader implements PostingCursor {
   private static final byte[] NO_BYTES = {};
 
+  /** Four gaps of up to this width fit into one read of {@link BitWriter#MAX_WIDTH} bits. */
+  private static final int MAX_NARROW_WIDTH = BitWriter.MAX_WIDTH / 4;
+
   private final Segment segment;
-  private final RegionReader reader;
   private final byte[] lengthCodes;
   private final RegionWindow documentWindow;
   private final RegionWindow positionWindow;
+  private final RegionWindow bitmapWindow;
 
   @SuppressWarnings("NullAway.Init") // Every use follows openList.
   private StoredPostings.Entry list;
 
-  /** Holds the table from {@link #tableStart} on, if the list has several pages. */
-  private byte[] table = NO_BYTES;
+  /** Is null for a single page. */
+  private @Nullable PageTable table;
 
-  /** Whether {@link #table} begins with the document parts. */
-  private boolean hasContent;
+  /** The verified document parts, if they have been read. */
+  private byte @Nullable [] content;
 
-  private int tableStart;
+  /** Is null unless the list is dense. */
+  private @Nullable StoredBitmap bitmap;
+
   private int pageCount;
 
   /** The file offsets at which the two windows stop reading ahead. */
@@ -44,7 +50,6 @@ final class PostingReader implements PostingCursor {
   private int count;
   private int gapWidth;
   private int gapOffset;
-  private int documentPartEnd;
   private int frequencyWidth;
   private long frequencyBitOffset;
   private int[] numbers = {};
@@ -59,10 +64,15 @@ final class PostingReader implements PostingCursor {
 
   private int currentNumber;
 
-  // In a bitmap, the number of its first bit, and the postings before the word at countedOffset.
+  /** The bits of a dense page from {@link #bitmapStart} on, without those of other pages. */
+  private long[] words = {};
+
   private int bitmapStart;
-  private int countedOffset;
+
+  /** The postings before word {@link #countedWord}. */
   private int countedPostings;
+
+  private int countedWord;
 
   /** Is empty until a position of the page is needed. */
   private byte[] positionPart = NO_BYTES;
@@ -77,77 +87,53 @@ final class PostingReader implements PostingCursor {
 
   PostingReader(Segment segment, RegionReader reader, int minReadBytes) {
     this.segment = segment;
-    this.reader = reader;
     this.lengthCodes = segment.lengthCodes;
     this.documentWindow = new RegionWindow(segment, reader, minReadBytes);
     this.positionWindow = new RegionWindow(segment, reader, minReadBytes);
+    this.bitmapWindow = new RegionWindow(segment, reader, minReadBytes);
   }
 
   /**
    * Moves before the first posting of {@code newList}.
    *
-   * @param content its verified document parts and table, if they have been read
+   * @param newContent its verified document parts, if they have been read
    */
-  void openList(StoredPostings.Entry newList, byte @Nullable [] content, boolean readsLaterLists)
-      throws IOException {
+  void openList(
+      StoredPostings.Entry newList,
+      @Nullable PageTable newTable,
+      byte @Nullable [] newContent,
+      boolean readsLaterLists) {
     list = newList;
+    table = newTable;
+    content = newContent;
+    bitmap =
+        list.summary().isDense()
+            ? list.openBitmap(segment, bitmapWindow, segment.documentCount)
+            : null;
     pageCount = Math.max(1, list.pageCount());
-    long tableOffset = getDocumentOffset() + list.documentBytes();
-    hasContent = content != null;
-    tableStart = hasContent ? list.documentBytes() : 0;
-    if (content != null) {
-      table = content;
-    } else if (pageCount > 1) {
-      table = reader.read(segment, tableOffset, list.getTableBytes());
-    }
-    documentLimit = readsLaterLists ? segment.sizeBytes : tableOffset;
-    positionLimit = readsLaterLists ? segment.sizeBytes : getDocumentOffset();
+    documentLimit = readsLaterLists ? segment.sizeBytes : list.getTableOffset();
+    positionLimit = readsLaterLists ? segment.sizeBytes : list.getDocumentOffset();
     page = -1;
     lastNumber = -1;
   }
 
-  private long getDocumentOffset() {
-    return list.getDocumentOffset();
-  }
-
-  private int getEntryOffset(int tablePage) {
-    return tableStart + PostingWriter.TABLE_ENTRY_BYTES * tablePage;
-  }
-
-  private int getLastNumber(int tablePage) {
-    return tablePage < 0 ? -1 : Bytes.getInt(table, getEntryOffset(tablePage));
-  }
-
-  private long getDocumentEnd(int tablePage) {
-    if (tablePage < 0 || pageCount == 1) {
-      return getDocumentOffset() + (tablePage < 0 ? 0 : list.documentBytes());
+  private int getDocumentEnd(int tablePage) {
+    if (table != null) {
+      return table.getDocumentEnd(tablePage);
     }
-    return getDocumentOffset() + Bytes.getInt(table, getEntryOffset(tablePage) + 4);
+    return tablePage < 0 ? 0 : list.documentBytes();
   }
 
   private long getPositionEnd(int tablePage) {
-    if (tablePage < 0 || pageCount == 1) {
-      return list.offset() + (tablePage < 0 ? 0 : list.positionBytes());
+    if (table != null) {
+      return list.offset() + table.getPositionEnd(tablePage);
     }
-    return list.offset() + Bytes.getLong(table, getEntryOffset(tablePage) + 8);
+    return list.offset() + (tablePage < 0 ? 0 : list.positionBytes());
   }
 
   /** Returns the first later page that ends at or after {@code number}, or else the last page. */
   private int findPage(int number) {
-    int low = page + 1;
-    int high = pageCount - 1;
-    if (low >= high || getLastNumber(low) >= number) {
-      return low;
-    }
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (getLastNumber(middle) < number) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return table == null ? 0 : table.findPage(page + 1, number);
   }
 
   private void loadPage(int newPage) throws IOException {
@@ -156,69 +142,108 @@ final class PostingReader implements PostingCursor {
     if (list.pageCount() == 0) {
       documentPart = list.block();
       start = (int) list.offset();
-      documentPartEnd = start + list.documentBytes();
+    } else if (content != null) {
+      documentPart = content;
+      start = getDocumentEnd(page - 1);
     } else {
-      long offset = getDocumentEnd(page - 1);
-      long endOffset = getDocumentEnd(page);
+      long offset = list.getDocumentOffset();
       start =
-          hasContent
-              ? (int) (offset - getDocumentOffset())
-              : documentWindow.loadRegion(offset, endOffset, documentLimit);
-      documentPart = hasContent ? table : documentWindow.bytes;
-      documentPartEnd = start + (int) (endOffset - offset) - Integer.BYTES;
+          documentWindow.loadRegion(
+              offset + getDocumentEnd(page - 1), offset + getDocumentEnd(page), documentLimit);
+      documentPart = documentWindow.bytes;
     }
     count = Byte.toUnsignedInt(documentPart[start]) + 1;
-    gapWidth = Byte.toUnsignedInt(documentPart[start + 1]);
+    gapWidth = documentPart[start + 1];
     frequencyWidth = documentPart[start + 2];
     frequencyBitOffset = (long) Byte.SIZE * (start + PostingWriter.HEADER_BYTES);
     gapOffset = start + PostingWriter.HEADER_BYTES + ((count * frequencyWidth + 7) >>> 3);
     index = 0;
     positionPart = NO_BYTES;
     isDecoded = false;
-    bitmapStart = (getLastNumber(page - 1) + 1) & -Long.SIZE;
+    int firstNumber = table == null ? 0 : table.getLastNumber(page - 1) + 1;
+    if (bitmap != null) {
+      loadWords(bitmap, firstNumber);
+    } else {
+      decodeGaps(firstNumber);
+    }
   }
 
-  private void decodeNumbers() {
-    if (numbers.length < count) {
-      numbers = new int[Math.min(PostingSink.PAGE_LENGTH, 2 * count)];
+  private void loadWords(StoredBitmap source, int firstNumber) throws IOException {
+    lastNumber = Objects.requireNonNull(table).getLastNumber(page);
+    bitmapStart = firstNumber & -Long.SIZE;
+    int wordCount = ((lastNumber - bitmapStart) >>> 6) + 1;
+    words = LongArrays.grow(words, wordCount, 0);
+    source.readWords(firstNumber >>> 6, words, wordCount);
+    words[0] &= -1L << firstNumber;
+    words[wordCount - 1] &= -1L >>> ~lastNumber;
+    currentNumber = firstNumber;
+    countedWord = 0;
+    countedPostings = 0;
+  }
+
+  /** Returns {@link #numbers}, with three spare elements. */
+  private int[] reserveNumbers() {
+    if (numbers.length < count + 3) {
+      numbers = new int[Math.min(PostingSink.PAGE_LENGTH, 2 * count) + 3];
     }
-    int[] target = numbers;
+    return numbers;
+  }
+
+  private void decodeGaps(int firstNumber) {
+    int[] target = reserveNumbers();
     byte[] bytes = documentPart;
-    int number = getLastNumber(page - 1);
-    if (gapWidth == PostingWriter.BITMAP) {
-      int base = bitmapStart;
-      int position = 0;
-      for (int offset = gapOffset; offset < documentPartEnd; offset += Long.BYTES) {
-        for (long word = Bytes.getLong(bytes, offset); word != 0; word &= word - 1) {
-          target[position++] = base + Long.numberOfTrailingZeros(word);
-        }
-        base += Long.SIZE;
+    int number = firstNumber - 1;
+    int width = gapWidth;
+    int mask = ~(-1 << width);
+    int offset = gapOffset;
+    int postingCount = count;
+    if (width <= MAX_NARROW_WIDTH) {
+      for (int position = 0, bit = 0; position < postingCount; position += 4, bit += 4 * width) {
+        long bits = Bytes.getLong(bytes, offset + (bit >>> 3)) >>> (bit & 7);
+        number += 1 + ((int) bits & mask);
+        target[position] = number;
+        bits >>>= width;
+        number += 1 + ((int) bits & mask);
+        target[position + 1] = number;
+        bits >>>= width;
+        number += 1 + ((int) bits & mask);
+        target[position + 2] = number;
+        bits >>>= width;
+        number += 1 + ((int) bits & mask);
+        target[position + 3] = number;
       }
     } else {
-      int width = gapWidth;
-      long bitOffset = (long) Byte.SIZE * gapOffset;
-      for (int position = 0; position < count; position++, bitOffset += width) {
-        number += 1 + (int) BitWriter.readBits(bytes, bitOffset, width);
+      for (int position = 0, bit = 0; position < postingCount; position++, bit += width) {
+        number += 1 + ((int) (Bytes.getLong(bytes, offset + (bit >>> 3)) >>> (bit & 7)) & mask);
         target[position] = number;
       }
     }
-    lastNumber = target[count - 1];
+    lastNumber = target[postingCount - 1];
     isDecoded = true;
   }
 
-  /** Adds the postings of a newly opened list. */
-  void addDocumentsTo(DocumentSet.Builder documents) throws IOException {
-    int lastPage = findPage(documents.end - 1);
-    documentLimit = getDocumentEnd(lastPage);
-    for (int next = findPage(documents.start); next <= lastPage; next++) {
-      loadPage(next);
-      if (gapWidth == PostingWriter.BITMAP) {
-        documents.addBitmap(
-            documentPart, gapOffset, (documentPartEnd - gapOffset) / Long.BYTES, bitmapStart);
-      } else {
-        decodeNumbers();
-        documents.addNumbers(numbers, count);
+  private void decodeWords() {
+    int[] target = reserveNumbers();
+    for (int wordIndex = 0, position = 0; position < count; wordIndex++) {
+      int base = bitmapStart + (wordIndex << 6);
+      for (long word = words[wordIndex]; word != 0; word &= word - 1) {
+        target[position++] = base + Long.numberOfTrailingZeros(word);
       }
+    }
+    isDecoded = true;
+  }
+
+  /**
+   * Passes on the numbers of the pages that overlap a range. The list is newly opened, and not
+   * dense.
+   */
+  void visitPages(int startNumber, int endNumber, DocumentSet.WindowVisitor visitor)
+      throws IOException {
+    int lastPage = findPage(endNumber - 1);
+    documentLimit = list.getDocumentOffset() + getDocumentEnd(lastPage);
+    for (int next = findPage(startNumber); next <= lastPage; next++) {
+      loadPage(next);
+      visitor.visitWindow(numbers, count);
     }
   }
 
@@ -239,24 +264,17 @@ final class PostingReader implements PostingCursor {
     return currentNumber;
   }
 
-  private int getWordOffset(int number) {
-    return gapOffset + ((number - bitmapStart) >>> 6) * Long.BYTES;
-  }
-
   private int advanceInBitmap(int target) {
-    byte[] bytes = documentPart;
-    int offset = getWordOffset(target);
-    long laterBits = Bytes.getLong(bytes, offset) & -1L << target;
+    int wordIndex = (target - bitmapStart) >>> 6;
+    long laterBits = words[wordIndex] & -1L << target;
     while (laterBits == 0) {
-      offset += Long.BYTES;
-      laterBits = Bytes.getLong(bytes, offset);
+      laterBits = words[++wordIndex];
     }
-    for (; countedOffset < offset; countedOffset += Long.BYTES) {
-      countedPostings += Long.bitCount(Bytes.getLong(bytes, countedOffset));
+    for (; countedWord < wordIndex; countedWord++) {
+      countedPostings += Long.bitCount(words[countedWord]);
     }
-    index = countedPostings + Long.bitCount(Bytes.getLong(bytes, offset) ^ laterBits);
-    currentNumber =
-        bitmapStart + (offset - gapOffset) * Byte.SIZE + Long.numberOfTrailingZeros(laterBits);
+    index = countedPostings + Long.bitCount(words[wordIndex] ^ laterBits);
+    currentNumber = bitmapStart + (wordIndex << 6) + Long.numberOfTrailingZeros(laterBits);
     return currentNumber;
   }
 
@@ -264,19 +282,6 @@ final class PostingReader implements PostingCursor {
   private boolean advancePage(int target) throws IOException {
     if (page + 1 < pageCount) {
       loadPage(findPage(target));
-      if (gapWidth == PostingWriter.BITMAP) {
-        currentNumber = bitmapStart;
-        countedOffset = gapOffset;
-        countedPostings = 0;
-        lastNumber =
-            bitmapStart
-                + (documentPartEnd - gapOffset) * Byte.SIZE
-                - 1
-                - Long.numberOfLeadingZeros(
-                    Bytes.getLong(documentPart, documentPartEnd - Long.BYTES));
-      } else {
-        decodeNumbers();
-      }
     }
     return target <= lastNumber;
   }
@@ -287,21 +292,41 @@ final class PostingReader implements PostingCursor {
   }
 
   @Override
-  public void addFrequencies(int start, int end, int[] sums) throws IOException {
-    for (int next = start; next < end && advanceTo(next) < end; next = lastNumber + 1) {
+  public int readPostings(int start, int end, int[] targetNumbers, int[] frequencies)
+      throws IOException {
+    int targetCount = 0;
+    for (int next = start;
+        next < end && targetCount < targetNumbers.length && advanceTo(next) < end;
+        next = currentNumber + 1) {
       if (!isDecoded) {
-        decodeNumbers();
+        decodeWords();
       }
-      int[] pageNumbers = numbers;
-      byte[] bytes = documentPart;
-      int width = frequencyWidth;
-      long bitOffset = frequencyBitOffset + (long) index * width;
-      int position = index;
-      for (; position < count && pageNumbers[position] < end; position++, bitOffset += width) {
-        sums[pageNumbers[position] - start] +=
-            1 + (int) BitWriter.readBits(bytes, bitOffset, width);
+      int endIndex = Math.min(count, index + targetNumbers.length - targetCount);
+      if (numbers[endIndex - 1] >= end) {
+        endIndex = index + 1;
+        while (numbers[endIndex] < end) {
+          endIndex++;
+        }
       }
-      index = position - 1;
+      int length = endIndex - index;
+      System.arraycopy(numbers, index, targetNumbers, targetCount, length);
+      decodeFrequencies(frequencies, targetCount, length);
+      targetCount += length;
+      index = endIndex - 1;
+      currentNumber = numbers[index];
+    }
+    return targetCount;
+  }
+
+  /** Copies the frequencies from the current posting on. */
+  private void decodeFrequencies(int[] target, int targetIndex, int length) {
+    byte[] bytes = documentPart;
+    int width = frequencyWidth;
+    int mask = ~(-1 << width);
+    int offset = (int) (frequencyBitOffset >>> 3);
+    for (int position = 0, bit = index * width; position < length; position++, bit += width) {
+      target[targetIndex + position] =
+          1 + ((int) (Bytes.getLong(bytes, offset + (bit >>> 3)) >>> (bit & 7)) & mask);
     }
   }
 
@@ -317,7 +342,7 @@ final class PostingReader implements PostingCursor {
   /** Returns the bit offset of the current posting's positions in {@link #positionPart}. */
   private long seekPositions() throws IOException {
     if (positionPart.length == 0) {
-      int start = documentPartEnd;
+      int start = (int) list.offset() + list.documentBytes();
       if (list.pageCount() > 0) {
         start =
             positionWindow.loadRegion(
@@ -348,7 +373,7 @@ final class PostingReader implements PostingCursor {
     int position = positionIndex;
     for (int start = positionNumber; position < index; start = (start | 63) + 1) {
       int base = start & -Long.SIZE;
-      long word = Bytes.getLong(documentPart, getWordOffset(start)) & -1L << start;
+      long word = words[(start - bitmapStart) >>> 6] & -1L << start;
       word &= currentNumber - base < Long.SIZE ? ~(-1L << currentNumber) : -1;
       for (; word != 0; word &= word - 1) {
         bitCount +=
@@ -400,7 +425,9 @@ final class PostingReader implements PostingCursor {
           return END;
         }
         loadPage(page + 1);
-        decodeNumbers();
+        if (!isDecoded) {
+          decodeWords();
+        }
       }
       int newNumber = newNumbers[numbers[index]];
       if (newNumber == END) {
@@ -427,7 +454,7 @@ final class PostingReader implements PostingCursor {
       int frequency = readFrequency(position);
       targetNumbers[target] = newNumbers[numbers[position]];
       targetFrequencies[target++] = frequency;
-      endOffset += (long) frequency * getPositionWidth(numbers[position]);
+      endOffset += hasPositions ? (long) frequency * getPositionWidth(numbers[position]) : 0;
     }
     index = position;
     positionIndex = position;

@@ -2,145 +2,200 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.postings.BitWriter;
 import io.purgedb.index.postings.ByteBuilder;
+import io.purgedb.index.postings.LengthCodes;
 import io.purgedb.index.postings.PostingSink;
+import io.purgedb.index.postings.Shares;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
-import java.util.Arrays;
 
 /**
- * Encodes posting lists with positions, in <em>pages</em> of up to 256 postings. A page has two
- * parts, so that a search without a phrase reads no position:
+ * Encodes posting lists in <em>pages</em> of up to 256 postings. A page has two parts, so that a
+ * search without a phrase reads no position:
  *
  * <pre>
  * documents  the count - 1, the gap width and the frequency width (1 byte each); each frequency
- *            - 1; from the next byte each gap - 1 or, with the gap width {@link #BITMAP}, the
- *            64-bit words from that of the number after the previous page on
- * positions  those of each posting, with the position width of its document
+ *            - 1; from the next byte each gap - 1, unless the list is dense
+ * positions  those of each posting, with the position width of its document; none in some lists
  * </pre>
  *
  * A term's entry has, in LEB128 numbers, the page count, the length of the document parts and that
  * of the position parts. The page count 0 means that the two parts of one page follow. Otherwise
- * the file offset follows of: the position parts and then the document parts, each a region, and
- * for several pages one region with their <em>table</em>. That has for each page its last number (4
- * bytes) and the ends of its two regions (4 and 8), counted from the first one of their kind.
+ * the file offset follows of: the position parts and then the document parts, each a region; for
+ * several pages one region with their {@link PageTable}; and for a dense list its {@link
+ * StoredBitmap}. An entry with several pages ends with the {@link StoredPostings.Summary}.
  */
 final class PostingWriter extends PostingSink {
   static final int HEADER_BYTES = 3;
-  static final int BITMAP = 0xFF;
-  static final int TABLE_ENTRY_BYTES = 16;
 
-  /** A search reads a bitmap much faster, so it may take this many more bits for each posting. */
-  private static final int BITMAP_BONUS_BITS = 4;
+  /**
+   * A list of several pages is dense if it has one in this many documents. Its bitmap then takes up
+   * to four times the space of gaps, and is read in half the time or less.
+   */
+  private static final int DENSE_SHARE_DIVISOR = 32;
 
   private final RegionWriter output;
   private final int maxInlineBytes;
+  private final byte[] lengthCodes;
+  private final byte averageLengthCode;
+  private final float[] norms;
   private final int[] gaps = new int[PAGE_LENGTH];
 
-  private final BitWriter documents = new BitWriter();
+  // The current list, whose gaps are encoded once it is known not to be dense.
+  private final IntArrayList listNumbers = new IntArrayList();
+  private final BitWriter pageHeads = new BitWriter();
   private final ByteBuilder table = new ByteBuilder(256);
-  private int lastNumber;
-
-  /** The number after the last one of the previous page. */
-  private int pageStart;
-
   private long positionBytes;
+  private int maxShareCode;
 
-  PostingWriter(RegionWriter output, int maxInlineBytes) {
+  private final BitWriter documents = new BitWriter();
+
+  /** {@code lengthCodes} has an element for each document of the segment. */
+  PostingWriter(RegionWriter output, int maxInlineBytes, byte[] lengthCodes) {
     this.output = output;
     this.maxInlineBytes = maxInlineBytes;
+    this.lengthCodes = lengthCodes;
+    long totalLength = 0;
+    for (byte code : lengthCodes) {
+      totalLength += LengthCodes.decodeLength(code);
+    }
+    averageLengthCode =
+        LengthCodes.encodeLength((int) Math.max(1, totalLength / Math.max(1, lengthCodes.length)));
+    norms = Shares.computeNorms(LengthCodes.decodeLength(averageLengthCode));
   }
 
   @Override
   public void consumePage() throws IOException {
-    writePage(encodeDocuments());
+    int shareCode = PageTable.encodeShare(computeMaxShare());
+    maxShareCode = Math.max(maxShareCode, shareCode);
+    appendPageHead();
+    writePositions();
+    PageTable.appendEntry(table, listNumbers.topInt(), positionBytes, shareCode);
   }
 
-  /** Ends the list of a term, and appends its entry to {@code block}. */
-  void finishList(ByteBuilder block) throws IOException {
-    boolean isInline = false;
-    if (count > 0) {
-      int offset = encodeDocuments();
-      isInline =
-          offset == 0 && documents.getSizeBytes() + positions.getSizeBytes() <= maxInlineBytes;
-      if (!isInline) {
-        writePage(offset);
-      }
-    }
-    ByteBuilder documentParts = documents.finishByte();
-    block.appendVarLong(table.size / TABLE_ENTRY_BYTES);
-    block.appendVarLong(documentParts.size);
-    if (isInline) {
-      ByteBuilder positionPart = positions.finishByte();
-      block.appendVarLong(positionPart.size);
-      block.appendPadded(documentParts.bytes, 0, documentParts.size);
-      block.appendPadded(positionPart.bytes, 0, positionPart.size);
-    } else {
-      block.appendVarLong(positionBytes);
-      block.appendVarLong(output.getOffset() - positionBytes);
-      output.writeChecksummed(documentParts);
-      if (table.size > TABLE_ENTRY_BYTES) {
-        output.writeRegion(table);
-      }
-    }
-    documents.clear();
-    positions.clear();
-    table.size = 0;
-    positionBytes = 0;
-    pageStart = 0;
-  }
-
-  /** Appends the document part of the current page, and returns its offset. */
-  private int encodeDocuments() {
-    int offset = documents.getSizeBytes();
-    int gapBits = 0;
-    int frequencyBits = 0;
-    int previous = pageStart - 1;
+  private float computeMaxShare() {
+    // The bits of positive floats are in their order.
+    int maxBits = 0;
     for (int index = 0; index < count; index++) {
-      gaps[index] = numbers[index] - previous - 1;
-      previous = numbers[index];
-      gapBits |= gaps[index];
+      float norm = norms[lengthCodes[numbers[index]] & 0xFF];
+      maxBits =
+          Math.max(maxBits, Float.floatToRawIntBits(Shares.computeShare(frequencies[index], norm)));
+    }
+    return Float.intBitsToFloat(maxBits);
+  }
+
+  private void appendPageHead() {
+    int frequencyBits = 0;
+    for (int index = 0; index < count; index++) {
       frequencyBits |= --frequencies[index];
     }
-    lastNumber = previous;
-    int gapWidth = BitWriter.getWidth(gapBits);
     int frequencyWidth = BitWriter.getWidth(frequencyBits);
-    int wordCount = (lastNumber >>> 6) - (pageStart >>> 6) + 1;
-    boolean isBitmap = wordCount * Long.SIZE <= count * (gapWidth + BITMAP_BONUS_BITS);
-    documents.appendBits(
-        (count - 1) | (isBitmap ? BITMAP : gapWidth) << 8 | frequencyWidth << 16,
-        HEADER_BYTES * Byte.SIZE);
-    documents.appendAll(frequencies, frequencyWidth == 0 ? 0 : count, frequencyWidth);
-    ByteBuilder content = documents.finishByte();
-    if (isBitmap) {
-      appendBitmap(content, wordCount);
-    } else {
-      documents.appendAll(gaps, count, gapWidth);
-      documents.finishByte();
-    }
+    pageHeads.appendBits((count - 1) | frequencyWidth << 16, HEADER_BYTES * Byte.SIZE);
+    pageHeads.appendAll(frequencies, frequencyWidth == 0 ? 0 : count, frequencyWidth);
+    pageHeads.finishByte();
+    listNumbers.addElements(listNumbers.size(), numbers, 0, count);
     count = 0;
-    return offset;
   }
 
-  private void appendBitmap(ByteBuilder content, int wordCount) {
-    byte[] bytes = content.reserve(wordCount * Long.BYTES);
-    int offset = content.size - (pageStart >>> 6) * Long.BYTES;
-    Arrays.fill(bytes, content.size, content.size + wordCount * Long.BYTES, (byte) 0);
-    content.size += wordCount * Long.BYTES;
-    for (int index = 0; index < count; index++) {
-      bytes[offset + (numbers[index] >>> 3)] |= (byte) (1 << (numbers[index] & 7));
-    }
-  }
-
-  private void writePage(int documentOffset) throws IOException {
-    documents.finishByte().appendChecksum(documentOffset);
+  private void writePositions() throws IOException {
     ByteBuilder positionPart = positions.finishByte();
     if (positionPart.size > 0) {
       output.writeRegion(positionPart);
       positionBytes += positionPart.size + Integer.BYTES;
+      positions.clear();
     }
+  }
+
+  /** Ends the list of a term, and appends its entry to {@code block}. */
+  void finishList(ByteBuilder block) throws IOException {
+    if (count > 0 && table.size == 0) {
+      appendPageHead();
+    } else if (count > 0) {
+      consumePage();
+    }
+    if (table.size > PageTable.ENTRY_BYTES) {
+      finishPages(block);
+    } else {
+      finishSinglePage(block);
+    }
+    documents.clear();
     positions.clear();
-    table.appendInt(lastNumber);
-    table.appendInt(documents.getSizeBytes());
-    table.appendLong(positionBytes);
-    pageStart = lastNumber + 1;
+    pageHeads.clear();
+    listNumbers.clear();
+    table.size = 0;
+    positionBytes = 0;
+    maxShareCode = 0;
+  }
+
+  private void finishSinglePage(ByteBuilder block) throws IOException {
+    ByteBuilder documentPart = appendGaps(pageHeads, 0, 0, listNumbers.size());
+    ByteBuilder positionPart = positions.finishByte();
+    if (positionBytes == 0 && documentPart.size + positionPart.size <= maxInlineBytes) {
+      block.appendVarLong(0);
+      block.appendVarLong(documentPart.size);
+      block.appendVarLong(positionPart.size);
+      block.appendPadded(documentPart.bytes, 0, documentPart.size);
+      block.appendPadded(positionPart.bytes, 0, positionPart.size);
+    } else {
+      writePositions();
+      documentPart.appendChecksum(0);
+      writeDocumentParts(block, 1, documentPart);
+    }
+  }
+
+  private void finishPages(ByteBuilder block) throws IOException {
+    int pageCount = table.size / PageTable.ENTRY_BYTES;
+    boolean isDense = listNumbers.size() >= lengthCodes.length / DENSE_SHARE_DIVISOR;
+    byte[] heads = pageHeads.finishByte().bytes;
+    ByteBuilder documentParts = documents.finishByte();
+    for (int page = 0, headOffset = 0, startIndex = 0; page < pageCount; page++) {
+      int postingCount = Byte.toUnsignedInt(heads[headOffset]) + 1;
+      int headLength = HEADER_BYTES + Math.ceilDiv(postingCount * heads[headOffset + 2], Byte.SIZE);
+      int offset = documentParts.size;
+      documentParts.append(heads, headOffset, headLength);
+      if (!isDense) {
+        appendGaps(documents, offset, startIndex, postingCount);
+      }
+      documentParts.appendChecksum(offset);
+      PageTable.setDocumentEnd(table, page, documentParts.size);
+      headOffset += headLength;
+      startIndex += postingCount;
+    }
+    writeDocumentParts(block, pageCount, documentParts);
+    block.appendLong(
+        new StoredPostings.Summary(listNumbers.size(), isDense, averageLengthCode, maxShareCode)
+            .encodeFields());
+    output.writeRegion(table);
+    if (isDense) {
+      StoredBitmap.writeBitmap(
+          output, listNumbers.elements(), listNumbers.size(), lengthCodes.length);
+    }
+  }
+
+  /**
+   * Completes the page whose head is at {@code offset} of {@code target}, and returns the bytes.
+   */
+  private ByteBuilder appendGaps(BitWriter target, int offset, int startIndex, int postingCount) {
+    int[] allNumbers = listNumbers.elements();
+    int previous = startIndex == 0 ? -1 : allNumbers[startIndex - 1];
+    int gapBits = 0;
+    for (int index = 0; index < postingCount; index++) {
+      gaps[index] = allNumbers[startIndex + index] - previous - 1;
+      previous = allNumbers[startIndex + index];
+      gapBits |= gaps[index];
+    }
+    int gapWidth = BitWriter.getWidth(gapBits);
+    target.appendAll(gaps, postingCount, gapWidth);
+    ByteBuilder content = target.finishByte();
+    content.bytes[offset + 1] = (byte) gapWidth;
+    return content;
+  }
+
+  private void writeDocumentParts(ByteBuilder block, int pageCount, ByteBuilder documentParts)
+      throws IOException {
+    block.appendVarLong(pageCount);
+    block.appendVarLong(documentParts.size);
+    block.appendVarLong(positionBytes);
+    block.appendVarLong(output.getOffset() - positionBytes);
+    output.writeChecksummed(documentParts);
   }
 }

@@ -70,21 +70,21 @@ final class SegmentBuilder {
     }
     List<Section> sections = createSections(shards);
     RegionWriter output = new RegionWriter(file);
+    boolean isText = !analyzer.isOrderedByTerm();
+    int[] partitionHashes =
+        isText ? sortByShardAndPartition(sources, shards, sections) : new int[0];
+    byte[] lengthCodes = new byte[partitionHashes.length];
+    char[] keyPrefixes = new char[partitionHashes.length];
+    for (int number = 0; number < lengthCodes.length; number++) {
+      IndexPart input = inputs.get(getInput(sources[number]));
+      lengthCodes[number] = input.lengthCodes[getNumber(sources[number])];
+      keyPrefixes[number] = input.keyPrefixes[getNumber(sources[number])];
+    }
     SegmentWriter writer =
-        new SegmentWriter(output, blockSizeBytes, analyzer.getSuffixLength(), allocateFilter());
-    ByteBuilder metadata;
-    if (analyzer.isOrderedByTerm()) {
-      metadata = finishTerms(writer, mergeTerms(sources, writer, isCancelled), sections);
-    } else {
-      int[] partitionHashes = sortByShardAndPartition(sources, shards, sections);
-      metadata = finishTerms(writer, mergeTerms(sources, writer, isCancelled), sections);
-      byte[] lengthCodes = new byte[outputCount];
-      char[] keyPrefixes = new char[outputCount];
-      for (int number = 0; number < outputCount; number++) {
-        IndexPart input = inputs.get(getInput(sources[number]));
-        lengthCodes[number] = input.lengthCodes[getNumber(sources[number])];
-        keyPrefixes[number] = input.keyPrefixes[getNumber(sources[number])];
-      }
+        new SegmentWriter(
+            output, blockSizeBytes, analyzer.getSuffixLength(), allocateFilter(), lengthCodes);
+    ByteBuilder metadata = finishTerms(writer, mergeTerms(sources, writer, isCancelled), sections);
+    if (isText) {
       writer.addTextColumns(
           metadata, lengthCodes, keyPrefixes, partitionHashes, copyValues(sources, output));
     }

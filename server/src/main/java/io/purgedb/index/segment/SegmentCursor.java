@@ -93,7 +93,8 @@ public final class SegmentCursor extends TermIterator {
       }
     } while (copiedPostings != null && PairTerms.isPairTerm(term, 0) && !tryRenumberPair());
     if (copiedPostings != null) {
-      copiedPostings.openList(getListEntry(), null, true);
+      StoredPostings.Entry entry = getListEntry();
+      copiedPostings.openList(entry, entry.readTable(segment, RegionReader.BLOCKING), null, true);
       nextNumber = copiedPostings.copyPostings(newNumbers, 0, null);
     } else if (newNumbers.length > 0) {
       nextNumber = newNumbers[termIndex];
@@ -153,6 +154,7 @@ public final class SegmentCursor extends TermIterator {
     positionBytes = readVarLong();
     if (pageCount > 0) {
       listOffset = readVarLong();
+      position += pageCount > 1 ? Long.BYTES : 0;
     } else {
       listOffset = position;
       position += documentBytes + (int) positionBytes;
@@ -161,7 +163,12 @@ public final class SegmentCursor extends TermIterator {
 
   /** Returns the list of the current term of a text index. */
   StoredPostings.Entry getListEntry() {
-    return new StoredPostings.Entry(block, pageCount, documentBytes, positionBytes, listOffset);
+    StoredPostings.Summary summary =
+        pageCount > 1
+            ? StoredPostings.Summary.decodeFields(Bytes.getLong(block, position - Long.BYTES))
+            : StoredPostings.Summary.NONE;
+    return new StoredPostings.Entry(
+        block, pageCount, documentBytes, positionBytes, listOffset, summary);
   }
 
   @Override

@@ -39,9 +39,14 @@ final class SegmentWriter {
   private int stemCount;
   private int pairedWordCount;
 
-  SegmentWriter(RegionWriter output, int blockSizeBytes, int suffixLength, long[] bloomWords) {
+  SegmentWriter(
+      RegionWriter output,
+      int blockSizeBytes,
+      int suffixLength,
+      long[] bloomWords,
+      byte[] lengthCodes) {
     this.output = output;
-    this.postings = new PostingWriter(output, blockSizeBytes / 2);
+    this.postings = new PostingWriter(output, blockSizeBytes / 2, lengthCodes);
     this.blockSizeBytes = blockSizeBytes;
     this.suffixLength = suffixLength;
     this.bloomWords = bloomWords;

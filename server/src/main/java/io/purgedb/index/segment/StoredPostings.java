@@ -2,8 +2,11 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.DocumentSet;
+import io.purgedb.index.postings.LengthCodes;
+import io.purgedb.index.postings.PageBounds;
 import io.purgedb.index.postings.PairTerms;
 import io.purgedb.index.postings.PostingCursor;
+import io.purgedb.index.postings.PostingSink;
 import io.purgedb.index.postings.TermPostings;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -15,19 +18,76 @@ final class StoredPostings implements TermPostings {
    *
    * @param block the term block
    * @param offset that of the list in {@code block} if {@code pageCount} is 0, and else in the file
+   * @param summary {@link Summary#NONE} unless the list has several pages
    */
-  record Entry(byte[] block, int pageCount, int documentBytes, long positionBytes, long offset) {
+  record Entry(
+      byte[] block,
+      int pageCount,
+      int documentBytes,
+      long positionBytes,
+      long offset,
+      Summary summary) {
     long getDocumentOffset() {
       return offset + positionBytes;
     }
 
+    long getTableOffset() {
+      return getDocumentOffset() + documentBytes;
+    }
+
+    /** Returns the length of the table's region, or 0. */
     int getTableBytes() {
-      return pageCount > 1 ? pageCount * PostingWriter.TABLE_ENTRY_BYTES : 0;
+      return pageCount > 1 ? pageCount * PageTable.ENTRY_BYTES + Integer.BYTES : 0;
+    }
+
+    /** Returns null for a single page. */
+    @Nullable PageTable readTable(Segment segment, RegionReader reader) throws IOException {
+      return pageCount > 1
+          ? new PageTable(
+              reader.read(segment, getTableOffset(), getTableBytes() - Integer.BYTES), 0, pageCount)
+          : null;
+    }
+
+    StoredBitmap openBitmap(Segment segment, RegionWindow window, int endNumber) {
+      return new StoredBitmap(
+          window, getTableOffset() + getTableBytes(), segment.documentCount, endNumber);
+    }
+  }
+
+  /**
+   * Describes a list of several pages, in 8 bytes.
+   *
+   * @param averageLengthCode the average length that the shares of the {@link PageTable} assume
+   * @param maxShareCode the highest of those shares
+   */
+  record Summary(int postingCount, boolean isDense, byte averageLengthCode, int maxShareCode) {
+    static final Summary NONE = new Summary(0, false, (byte) 0, 0);
+
+    static Summary decodeFields(long bits) {
+      return new Summary(
+          (int) bits, (bits >>> 32 & 1) != 0, (byte) (bits >>> 40), (int) (bits >>> 48));
+    }
+
+    long encodeFields() {
+      return postingCount
+          | (isDense ? 1L << 32 : 0)
+          | Byte.toUnsignedLong(averageLengthCode) << 40
+          | (long) maxShareCode << 48;
+    }
+
+    int getAverageLength() {
+      return LengthCodes.decodeLength(averageLengthCode);
     }
   }
 
   /** Reading this many bytes costs little more than reading one page. */
   private static final int MAX_SHORT_LIST_BYTES = 8 << 10;
+
+  /** Advancing a cursor to a document costs as much as testing this many postings. */
+  private static final int POSTINGS_PER_PROBE = 16;
+
+  /** With a probe for this many chunks, a bitmap is read in large windows. */
+  private static final int CHUNKS_PER_PROBE = 8;
 
   private final Segment segment;
   private final SegmentReader reader;
@@ -36,6 +96,8 @@ final class StoredPostings implements TermPostings {
 
   /** The verified document parts and table, once a pass has read all of them. */
   private byte @Nullable [] content;
+
+  private @Nullable PageTable table;
 
   StoredPostings(Segment segment, SegmentReader reader, Entry entry, int pairCode) {
     this.segment = segment;
@@ -56,46 +118,90 @@ final class StoredPostings implements TermPostings {
 
   @Override
   public int estimateCount() {
-    return entry.pageCount > 1
-        ? entry.pageCount * PostingWriter.PAGE_LENGTH
-        : entry.documentBytes / 2;
+    return switch (entry.pageCount) {
+      case 0 -> Byte.toUnsignedInt(entry.block[(int) entry.offset]) + 1;
+      case 1 -> Math.min(PostingSink.PAGE_LENGTH, entry.documentBytes / 2);
+      default -> entry.summary.postingCount;
+    };
   }
 
   @Override
   public void addDocumentsTo(DocumentSet.Builder documents) throws IOException {
-    int length =
-        entry.documentBytes + (entry.pageCount > 1 ? entry.getTableBytes() + Integer.BYTES : 0);
-    if (content == null
-        && entry.pageCount > 0
-        && (length <= MAX_SHORT_LIST_BYTES
-            || documents.end - documents.start > segment.documentCount / 2)
-        && reader.tryRetainBytes(length)) {
-      byte[] bytes = new byte[length + Bytes.PADDING];
-      reader.readUnverified(segment, entry.getDocumentOffset(), bytes, length);
-      verifyContent(bytes);
-      content = bytes;
+    if (entry.summary.isDense) {
+      documents.addBitmap(openBitmap(documents.end, RegionWindow.MAX_READ_BYTES));
+    } else {
+      visitPages(documents.start, documents.end, documents::addNumbers);
     }
-    openReader(RegionWindow.MAX_READ_BYTES).addDocumentsTo(documents);
   }
 
-  private void verifyContent(byte[] bytes) throws CorruptIndexException {
-    if (entry.pageCount > 1) {
-      verifyRegion(bytes, entry.documentBytes, bytes.length - Bytes.PADDING);
+  @Override
+  public DocumentSet intersectWith(DocumentSet documents) throws IOException {
+    if (documents.isEmpty()) {
+      return DocumentSet.EMPTY;
     }
-    int start = 0;
-    for (int page = 0; page < entry.pageCount - 1; page++) {
-      int end =
-          Bytes.getInt(
-              bytes, entry.documentBytes + page * PostingWriter.TABLE_ENTRY_BYTES + Integer.BYTES);
-      verifyRegion(bytes, start, end);
-      start = end;
+    if (entry.summary.isDense) {
+      int chunkCount = StoredBitmap.countChunks(documents.end - documents.start);
+      boolean readsAll = documents.getSize() >= chunkCount / CHUNKS_PER_PROBE;
+      return documents.intersectWith(
+          openBitmap(documents.end, readsAll ? RegionWindow.MAX_READ_BYTES : 0));
     }
-    verifyRegion(bytes, start, entry.documentBytes);
+    long postingCount =
+        (long) estimateCount() * (documents.end - documents.start) / segment.documentCount;
+    if (!documents.testsQuickly() || documents.getSize() < postingCount / POSTINGS_PER_PROBE) {
+      if (documents.getSize() >= entry.pageCount / 2) {
+        readContent(documents.start, documents.end);
+      }
+      return documents.intersectWith(openCursor());
+    }
+    DocumentSet.Selection selection = documents.createSelection((int) postingCount);
+    visitPages(documents.start, documents.end, selection::addMembers);
+    return selection.build();
+  }
+
+  private StoredBitmap openBitmap(int endNumber, int minReadBytes) {
+    return entry.openBitmap(segment, new RegionWindow(segment, reader, minReadBytes), endNumber);
+  }
+
+  private void visitPages(int startNumber, int endNumber, DocumentSet.WindowVisitor visitor)
+      throws IOException {
+    readContent(startNumber, endNumber);
+    openReader(RegionWindow.MAX_READ_BYTES).visitPages(startNumber, endNumber, visitor);
+  }
+
+  /** Reads and retains all document parts, if the range needs many of them and they fit. */
+  private void readContent(int startNumber, int endNumber) throws IOException {
+    int length = entry.documentBytes + entry.getTableBytes();
+    if (content != null
+        || entry.pageCount == 0
+        || (length > MAX_SHORT_LIST_BYTES && endNumber - startNumber <= segment.documentCount / 2)
+        || !reader.tryRetainBytes(length)) {
+      return;
+    }
+    byte[] bytes = new byte[length + Bytes.PADDING];
+    reader.readUnverified(segment, entry.getDocumentOffset(), bytes, length);
+    if (entry.pageCount == 1) {
+      verifyRegion(bytes, 0, length);
+    } else {
+      verifyRegion(bytes, entry.documentBytes, length);
+      PageTable pages = new PageTable(bytes, entry.documentBytes, entry.pageCount);
+      for (int page = 0; page < entry.pageCount; page++) {
+        verifyRegion(bytes, pages.getDocumentEnd(page - 1), pages.getDocumentEnd(page));
+      }
+      table = pages;
+    }
+    content = bytes;
   }
 
   private void verifyRegion(byte[] bytes, int start, int end) throws CorruptIndexException {
     RegionReader.verifyRegion(
         segment.path, bytes, start, end - start - Integer.BYTES, entry.getDocumentOffset() + start);
+  }
+
+  private @Nullable PageTable readTable() throws IOException {
+    if (table == null) {
+      table = entry.readTable(segment, reader);
+    }
+    return table;
   }
 
   @Override
@@ -105,7 +211,23 @@ final class StoredPostings implements TermPostings {
 
   private PostingReader openReader(int minReadBytes) throws IOException {
     PostingReader postings = new PostingReader(segment, reader, minReadBytes);
-    postings.openList(entry, content, false);
+    postings.openList(entry, readTable(), content, false);
     return postings;
+  }
+
+  @Override
+  public double getMaxShare(int averageLength) {
+    Summary summary = entry.summary;
+    return entry.pageCount > 1
+        ? PageTable.decodeShare(summary.maxShareCode, summary.getAverageLength(), averageLength)
+        : 1;
+  }
+
+  @Override
+  public PageBounds readPageBounds(int averageLength) throws IOException {
+    PageTable pages = readTable();
+    return pages == null
+        ? PageBounds.NONE
+        : pages.createBounds(entry.summary.getAverageLength(), averageLength);
   }
 }

@@ -53,7 +53,7 @@ class SeparatorLimitTest {
     Path path = Path.of("/segment");
     Analyzer analyzer = new JsonAnalyzer(List.of("field"));
     FileHandle file = new SimulatedFileSystem(new SplittableRandom(1)).open(path);
-    new SegmentWriter(new RegionWriter(file), 512, 0, new long[0])
+    new SegmentWriter(new RegionWriter(file), 512, 0, new long[0], new byte[0])
         .finishSegment(metadata, Segment.getVersion(analyzer));
     return Segment.readFrom(path, file, analyzer);
   }
