@@ -44,6 +44,22 @@ async function startMockCluster(context, fetch = undefined) {
   return cluster;
 }
 
+test('routing: a copy with a reduced weight gets few requests, and all again at its full weight', OPTIONS, async (context) => {
+  const cluster = await startMockCluster(context);
+  const countAnswers = async (node, requestCount) => {
+    let answerCount = 0;
+    for (let count = 0; count < requestCount; count++) answerCount += (await (await cluster.sendRequest('GET')).json()) === node ? 1 : 0;
+    return answerCount;
+  };
+  cluster.handlers[1] = (response) => response.setHeader('PurgeDB-Weight', '1').end('1');
+
+  assert.ok((await countAnswers(1, 200)) < 30);
+
+  cluster.handlers[1] = undefined;
+  await cluster.waitForRoute(1);
+  assert.ok((await countAnswers(1, 50)) > 25);
+});
+
 test('routing: PouchDB syncs documents and attachments through the adapter', OPTIONS, async (context) => {
   const database = await createDatabase(context, process.env.COUCH_URL);
   const urls = [process.env.COUCH_URL, process.env.SECOND_NODE_URL].map((url) => new URL(url).origin);

@@ -6,6 +6,8 @@ witness_directory: /var/lib/purgedb-witness
 pid_file: /run/purgedb/pid
 http:
   host: 0.0.0.0
+# Publishes the weight for the agent check of haproxy.cfg.
+weight_port: 5985
 admin:
   user: admin
   password_hash: "<purgedb hash-password>"

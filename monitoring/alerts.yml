@@ -124,6 +124,12 @@ groups:
         annotations:
           summary: "Read p99 on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
 
+      - alert: PurgeDbNodeSlow
+        expr: avg_over_time(purgedb_slow[10m]) > 0.3
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.resource }} of {{ $labels.instance }} was slower than its peers' for {{ $value | humanizePercentage }} of the last 10 minutes."
+
       - alert: PurgeDbRequestsFailing
         expr: sum by (instance) (rate(purgedb_http_responses_total{status=~"5.."}[1m])) > 1
         for: 2m

@@ -15,6 +15,8 @@ const { BodyWatcher } = require('./body-watch');
 
 const MAX_DATABASE_COUNT = 10000;
 const MAX_ATTEMPT_COUNT = 4;
+const FULL_WEIGHT = 100;
+const WEIGHT_VALIDITY_MS = 5000;
 
 /** The errors that occur before a connection exists, so the server has received nothing. */
 const CONNECT_ERROR_CODES = new Set(['ECONNREFUSED', 'ENOTFOUND', 'EAI_AGAIN', 'UND_ERR_CONNECT_TIMEOUT']);
@@ -39,6 +41,8 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
   const statesByDatabase = new Map();
   /** @type {Map<string, {result: Promise<boolean>, expiryMs: number}>} */
   const probesByOrigin = new Map();
+  /** @type {Map<string, {weight: number, expiryMs: number}>} Has only the origins with a reduced weight. */
+  const weightsByOrigin = new Map();
   const bodyWatcher = new BodyWatcher(getProbeResult, failoverTimeoutMs);
   const fixedOrigins = typeof urls === 'function' ? [] : urls.map(parseOrigin);
 
@@ -118,15 +122,30 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
     return state.table;
   }
 
+  /** @param {string} origin @param {Response} response */
+  function recordWeight(origin, response) {
+    const weight = Number(response.headers.get('purgedb-weight'));
+    if (weight > 0) weightsByOrigin.set(origin, { weight, expiryMs: performance.now() + WEIGHT_VALIDITY_MS });
+    else weightsByOrigin.delete(origin);
+  }
+
+  /** Returns the origins that this request avoids. One of weight `w` is left out in `w` percent of the calls. */
+  function drawAvoidedOrigins() {
+    return [...weightsByOrigin].filter(([, { weight, expiryMs }]) => performance.now() < expiryMs && randomInt(FULL_WEIGHT) >= weight).map(([origin]) => origin);
+  }
+
   /**
-   * Returns the origins to try: copies in random order, then other responsive nodes, then the rest.
+   * Returns the origins to try: copies in random order, then other responsive nodes, then the avoided ones, then the rest.
    * @param {string[]} origins @param {string} requestedOrigin @param {number[]} copyNodeIds
    */
   function rankOrigins(origins, requestedOrigin, copyNodeIds) {
     const copies = origins.filter((origin) => copyNodeIds.includes(nodeIdsByOrigin.get(origin) ?? -1));
     const others = [requestedOrigin, ...rotateRandomly(origins)];
     const responsive = others.filter((origin) => nodeIdsByOrigin.has(origin));
-    return [...new Set([...rotateRandomly(copies), ...responsive, ...others])].slice(0, MAX_ATTEMPT_COUNT);
+    const avoided = drawAvoidedOrigins();
+    const isPreferred = (/** @type {string} */ origin) => !avoided.includes(origin);
+    const preferred = [...rotateRandomly(copies.filter(isPreferred)), ...responsive.filter(isPreferred)];
+    return [...new Set([...preferred, ...copies, ...responsive, ...others])].slice(0, MAX_ATTEMPT_COUNT);
   }
 
   return async function fetchFromCopy(input, init = {}) {
@@ -181,6 +200,7 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
           const signals = init.signal ? [init.signal, attempt.signal] : [attempt.signal];
           const signal = AbortSignal.any(signals);
           let response = await fetch(origin + url.pathname + url.search, { ...init, signal });
+          recordWeight(origin, response);
           // A longpoll waits after its response head, so the attempt lasts until the end of its body.
           const isBuffered = isLongpoll && response.status === 200;
           if (isBuffered) response = await bufferResponse(response);

@@ -4,6 +4,7 @@ import static io.purgedb.cli.TextTable.formatBytes;
 import static io.purgedb.cli.TextTable.formatCount;
 import static io.purgedb.cli.TextTable.formatSeconds;
 
+import io.purgedb.cluster.load.LoadReport;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.ClusterStatus;
 import io.purgedb.coordinator.admin.Convergence;
@@ -12,6 +13,7 @@ import io.purgedb.coordinator.admin.WaitingMove;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -40,6 +42,7 @@ final class StatusCommand extends AdminCommand<ClusterStatus> {
   @Override
   void printResult(ClusterStatus status) {
     printNodes(status.nodes());
+    printLoads(status.nodes());
     TextTable databases =
         new TextTable("DATABASE", "SHARDS", "COPIES", "MOVES", "SHARDS WITHOUT QUORUM");
     for (ClusterStatus.Database each : status.databases()) {
@@ -125,6 +128,33 @@ final class StatusCommand extends AdminCommand<ClusterStatus> {
     states.printRows();
     sizes.printRows();
     catchUp.printRows();
+  }
+
+  /** Prints nothing unless a node is slow or has a reduced weight. */
+  private static void printLoads(List<ClusterStatus.Node> nodes) {
+    TextTable table =
+        new TextTable("NODE", "SLOW", "WEIGHT", "CPU WAIT", "DISK SYNC", "ROUND TRIP");
+    boolean hasAffectedNode = false;
+    for (ClusterStatus.Node node : nodes) {
+      ClusterStatus.Load load = node.load();
+      if (load != null) {
+        hasAffectedNode |= load.slowResource() != null || load.weight() < LoadReport.FULL_WEIGHT;
+        table.addRow(
+            node.id(),
+            load.slowResource() == null ? "-" : AdminJson.formatConstant(load.slowResource()),
+            load.weight(),
+            formatMicros(load.delays().loopMicros()),
+            formatMicros(load.delays().syncMicros()),
+            formatMicros(load.delays().roundTripMicros()));
+      }
+    }
+    if (hasAffectedNode) {
+      table.printRows();
+    }
+  }
+
+  private static String formatMicros(int micros) {
+    return String.format(Locale.ROOT, "%.1f ms", micros / 1e3);
   }
 
   private static void printConditions(List<CopyReport> copies) {

@@ -162,6 +162,11 @@ public final class RaftMetadataService implements MetadataService {
     return firstPolls.copy();
   }
 
+  /** Returns the calls of the metadata loop. Use them only on that loop. */
+  public Rpc getRpc() {
+    return rpc;
+  }
+
   public FeatureLevelService getFeatureLevels() {
     return featureLevels;
   }

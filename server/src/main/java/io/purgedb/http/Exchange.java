@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.purgedb.cluster.load.LoadReport;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -257,7 +258,12 @@ final class Exchange {
     boolean mayKeepAlive =
         (isRequestComplete || framing.canDiscardBody())
             && HttpUtil.isKeepAlive(head)
-            && !server.isStopping;
+            && !server.isStopping
+            && !(isRequestComplete && connection.shouldCloseForSteering());
+    int weight = server.steering.getWeight();
+    if (weight < LoadReport.FULL_WEIGHT) {
+      response.addHeader(ClientSteering.WEIGHT_HEADER, Integer.toString(weight));
+    }
     ResponseEncoder encoder =
         new ResponseEncoder(connection.getAllocator(), head, response, mayKeepAlive);
     if (response.source != null) {

@@ -74,6 +74,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   private int idleCheckCount;
   private int pendingWriteCount;
   private long progressCount;
+  private long lastResponseNanos = System.nanoTime();
+  private boolean hasPipelined;
   private boolean isAuthenticated;
   private boolean isProcessing;
   private boolean isMoving;
@@ -118,6 +120,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     if (!isAuthenticated) {
       isAuthenticated = server.connections.markAuthenticated(channel, accountName);
     }
+  }
+
+  /** Call it once for each response. A close would lose the later requests of a pipeline. */
+  boolean shouldCloseForSteering() {
+    long nowNanos = System.nanoTime();
+    long elapsedNanos = nowNanos - lastResponseNanos;
+    lastResponseNanos = nowNanos;
+    hasPipelined |= !inbound.isEmpty() || decoder.getUndecodedBytes() > 0;
+    return !hasPipelined && server.steering.shouldClose(elapsedNanos, loop.getRandom());
   }
 
   /** Exempts the head from eviction until the exchange is complete, or throws status 503. */

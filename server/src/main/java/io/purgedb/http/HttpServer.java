@@ -15,6 +15,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.purgedb.cluster.load.ClusterLoad;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.scheduler.RunningQueries;
@@ -56,6 +57,7 @@ public final class HttpServer implements AutoCloseable {
   final BatchSizeEstimates batchSizeEstimates = new BatchSizeEstimates();
 
   final ConnectionTable connections = new ConnectionTable();
+  final ClientSteering steering = new ClientSteering();
   final InputBudget inputBudget;
   final QueryPacer queryPacer;
 
@@ -167,6 +169,15 @@ public final class HttpServer implements AutoCloseable {
 
   public List<Route> getRoutes() {
     return authorizer.getRoutes();
+  }
+
+  public int getConnectionCount() {
+    return connections.getCount();
+  }
+
+  /** Sets the weight that responses publish, and by which they end their connections. */
+  public void applyLoad(ClusterLoad load) {
+    steering.applyLoad(load, getConnectionCount(), System.nanoTime());
   }
 
   public InetSocketAddress getAddress() {

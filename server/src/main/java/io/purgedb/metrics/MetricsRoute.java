@@ -7,6 +7,7 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.purgedb.cluster.load.ClusterLoad;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.admin.WorkerReport;
 import io.purgedb.coordinator.erasure.ErasureService;
@@ -21,6 +22,7 @@ import io.purgedb.transport.Rpc;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Serves this node's metrics in Prometheus's text format, at the path that CouchDB uses. */
 public final class MetricsRoute {
@@ -34,6 +36,7 @@ public final class MetricsRoute {
   public MetricsRoute(
       AdminService admin,
       MachineMetrics machineMetrics,
+      Supplier<ClusterLoad> getLoad,
       ErasureService erasures,
       StandbyService standbys,
       List<? extends EventLoop> loops,
@@ -46,6 +49,7 @@ public final class MetricsRoute {
     new MemoryMetrics(registry, loop.getMemoryBudget()).registerMetrics();
 
     new TransportMetrics(registry, workerRpcs).registerCounters();
+    new LoadMetrics(registry, getLoad).registerGauges();
     machineMetrics.registerMetrics(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);
     JvmMemoryMetrics.builder().register(registry);

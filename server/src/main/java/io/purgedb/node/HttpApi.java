@@ -5,6 +5,7 @@ import io.purgedb.accesslog.AccessLogSearch;
 import io.purgedb.accesslog.AccessLogWriter;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RaftMetadataService;
+import io.purgedb.cluster.load.LoadMonitor;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.backup.BackupService;
@@ -50,6 +51,7 @@ import io.purgedb.http.query.QueryRoutes;
 import io.purgedb.http.security.AccessLogRoutes;
 import io.purgedb.http.security.SecurityRoutes;
 import io.purgedb.http.topology.FeatureLevelRoutes;
+import io.purgedb.http.topology.SettingsRoutes;
 import io.purgedb.http.topology.TopologyRoutes;
 import io.purgedb.metrics.MachineMetrics;
 import io.purgedb.metrics.MetricsRoute;
@@ -85,6 +87,7 @@ final class HttpApi {
       PeerCluster peerCluster,
       AccessLogWriter accessLog,
       RaftMetadataService metadata,
+      LoadMonitor loadMonitor,
       List<EpollEventLoop> loops,
       List<Worker> workers,
       MachineMetrics machineMetrics,
@@ -102,7 +105,8 @@ final class HttpApi {
     EditPipeline pipeline =
         EditPipeline.createForNode(loops.getFirst(), coordinator, queries, attachments);
     RouteTable routes = new RouteTable();
-    new ServerRoutes(metadata, () -> findUnavailabilityReason(workers, isWarmingUp)).addTo(routes);
+    new ServerRoutes(metadata, () -> findUnavailabilityReason(workers, loadMonitor, isWarmingUp))
+        .addTo(routes);
     new DocumentRoutes(pipeline, attachments, spoolPath).addTo(routes);
     new CompatibilityRoutes(metadata, queries).addTo(routes);
     new QueryRoutes(queries, attachments, pipeline, spoolPath).addTo(routes);
@@ -142,7 +146,7 @@ final class HttpApi {
     AdminService admin =
         new AdminService(workers.stream().map(Worker::getAdminWorker).toList(), metadata);
 
-    new AdminRoutes(admin).addTo(routes);
+    new AdminRoutes(admin, loadMonitor::getCurrent).addTo(routes);
     new BackupRoutes(backups, metadata, admin).addTo(routes);
     StandbyService standbys =
         new StandbyService(
@@ -150,6 +154,7 @@ final class HttpApi {
     new StandbyRoutes(standbys).addTo(routes);
     new TopologyRoutes(metadata, admin::checkLossOfNodes, admin::changeNodes).addTo(routes);
     new SecurityRoutes(metadata, pipeline, authenticator).addTo(routes);
+    SettingsRoutes.addTo(routes, metadata);
     FeatureLevelRoutes.addTo(routes, metadata.getFeatureLevels());
     new AccessLogRoutes(
             metadata,
@@ -165,6 +170,7 @@ final class HttpApi {
     new MetricsRoute(
             admin,
             machineMetrics,
+            loadMonitor::getCurrent,
             erasures,
             standbys,
             httpLoops.stream().flatMap(HttpLoops::streamLoops).toList(),
@@ -207,19 +213,25 @@ final class HttpApi {
   }
 
   private static CompletableFuture<Optional<String>> findUnavailabilityReason(
-      List<Worker> workers, BooleanSupplier isWarmingUp) {
+      List<Worker> workers, LoadMonitor loadMonitor, BooleanSupplier isWarmingUp) {
+    // No other node reaches more members, so the balancer must keep this one for the other shards.
+    boolean ignoresLostQuorums = loadMonitor.getCurrent().reachesMajority();
     CompletableFuture<Optional<String>> reason =
         CompletableFuture.completedFuture(Optional.empty());
     for (Worker worker : workers) {
       reason =
           reason.thenApplyAsync(
-              found -> found.or(worker::findUnavailabilityReason), worker.getLoop());
+              found -> found.or(() -> worker.findUnavailabilityReason(ignoresLostQuorums)),
+              worker.getLoop());
     }
     return reason.thenApply(
-        found ->
-            found.isEmpty() && isWarmingUp.getAsBoolean()
-                ? Optional.of("The node is warming up.")
-                : found);
+        found -> {
+          if (found.isPresent()) {
+            loadMonitor.recordUnavailability();
+            return found;
+          }
+          return isWarmingUp.getAsBoolean() ? Optional.of("The node is warming up.") : found;
+        });
   }
 
   private static boolean isDegraded(List<Worker> workers) {

@@ -6,10 +6,13 @@ import io.purgedb.cluster.FormerDisks;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.RaftMetadataService;
+import io.purgedb.cluster.load.LoadMonitor;
+import io.purgedb.cluster.load.WorkerProbe;
 import io.purgedb.cluster.raft.StateFileReserve;
 import io.purgedb.coordinator.standby.PeerCluster;
 import io.purgedb.http.HttpServer;
 import io.purgedb.http.Route;
+import io.purgedb.http.WeightAgent;
 import io.purgedb.metrics.MachineMetrics;
 import io.purgedb.node.NodeConfig.Listen;
 import io.purgedb.replication.copy.WitnessDirectory;
@@ -51,6 +54,9 @@ import org.slf4j.LoggerFactory;
  * server. They start in that order and stop in reverse.
  */
 public final class Node implements AutoCloseable {
+  /** The users of the metadata loop, which register their methods before its first message. */
+  private record MetadataParts(RaftMetadataService service, LoadMonitor loadMonitor) {}
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
   /** Everything acknowledged is already durable, so a timeout only lengthens the next start. */
@@ -148,8 +154,10 @@ public final class Node implements AutoCloseable {
             startLoop("network"),
             startLoop("background-network"));
     transport.listen(resolveAddress(config.cluster().listen()));
-    RaftMetadataService metadata =
+    MetadataParts metadataParts =
         startMetadataService(metadataLoop, transport, fileSystem, directory);
+    RaftMetadataService metadata = metadataParts.service();
+    LoadMonitor loadMonitor = metadataParts.loadMonitor();
     // A removed or lost node must learn that before its copies take part in any quorum.
     waitForResult(metadata.awaitFirstPolls());
     List<Worker> workers =
@@ -170,12 +178,14 @@ public final class Node implements AutoCloseable {
             peerCluster,
             accessLog,
             metadata,
+            loadMonitor,
             workerLoops,
             workers,
             new MachineMetrics(fileSystem.getStatistics(), tls::getExpiryTimes),
             isWarmingUp);
     startedParts.push(httpServer);
     routes = httpServer.getRoutes();
+    startSteering(metadataLoop, loadMonitor, workers, httpServer, isWarmingUp);
     metadataLoop.execute(
         new DecommissionMonitor(metadataLoop, config.nodeId(), metadata, workers)::scheduleCheck);
 
@@ -185,6 +195,28 @@ public final class Node implements AutoCloseable {
         config.http().host(),
         config.http().port(),
         workerCount);
+  }
+
+  private void startSteering(
+      EpollEventLoop loop,
+      LoadMonitor monitor,
+      List<Worker> workers,
+      HttpServer httpServer,
+      BooleanSupplier isWarmingUp)
+      throws IOException {
+    monitor.addListener(httpServer::applyLoad);
+    monitor.startReports(
+        workers.stream()
+            .map(each -> new WorkerProbe(each.getLoop(), each.getReplication()::getSyncDelayNanos))
+            .toList(),
+        httpServer::getConnectionCount,
+        isWarmingUp);
+    int port = config.tuning().weightPort();
+    if (port != 0) {
+      InetSocketAddress address = resolveAddress(new Listen(config.http().host(), port));
+      startedParts.push(
+          WeightAgent.start(address, loop, () -> monitor.getCurrent().getLocalWeight()));
+    }
   }
 
   private Path createWitnessDirectory(FileSystem fileSystem, Path baseDirectory, Path dataDirectory)
@@ -226,7 +258,7 @@ public final class Node implements AutoCloseable {
     return loop;
   }
 
-  private RaftMetadataService startMetadataService(
+  private MetadataParts startMetadataService(
       EventLoop loop, TcpTransport transport, FileSystem fileSystem, DataDirectory directory)
       throws IOException {
     List<NodeInfo> members =
@@ -235,18 +267,23 @@ public final class Node implements AutoCloseable {
             .toList();
     transport.setAddresses(collectAddresses(members));
     StateFileReserve.createFile(fileSystem, directory.getMetadataDirectory());
-    RaftMetadataService metadata =
+    MetadataParts parts =
         waitForResult(
             callOnLoop(
                 loop,
-                () ->
-                    RaftMetadataService.open(
-                        loop,
-                        transport.getMetadataNetwork(),
-                        fileSystem,
-                        directory.getMetadataDirectory(),
-                        members,
-                        new SecureRandom())));
+                () -> {
+                  RaftMetadataService service =
+                      RaftMetadataService.open(
+                          loop,
+                          transport.getMetadataNetwork(),
+                          fileSystem,
+                          directory.getMetadataDirectory(),
+                          members,
+                          new SecureRandom());
+                  return new MetadataParts(
+                      service, new LoadMonitor(loop, service.getRpc(), service::getCurrent));
+                }));
+    RaftMetadataService metadata = parts.service();
     transport.getClusterFence().setFeatureLevels(metadata.getFeatureLevels()::getLocalLevels);
     metadata.addListener(
         (ClusterMetadata state) -> {
@@ -260,7 +297,7 @@ public final class Node implements AutoCloseable {
           transport.setRemovedHosts(FormerDisks.getRemovedHosts(state));
           transport.setAddresses(addresses);
         });
-    return metadata;
+    return parts;
   }
 
   /** Opens the workers concurrently, each on its own loop. */

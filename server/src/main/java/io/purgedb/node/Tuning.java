@@ -16,11 +16,19 @@ import tools.jackson.databind.node.ObjectNode;
  * The optional settings of {@code node.yaml} that configure the workers.
  *
  * @param source the settings as the operator wrote them, so that a rewritten file gains no defaults
+ * @param weightPort the port of the {@link io.purgedb.http.WeightAgent}, or 0 for none
  */
-public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting writeRouting) {
+public record Tuning(
+    ObjectNode source, Worker.Config worker, WriteRouting writeRouting, int weightPort) {
   /** The top-level keys of {@code node.yaml} that belong to this record. */
   static final List<String> KEYS =
-      List.of("erasure_deadline", "write_routing", "storage", "checkpoint_expiry", "catch_up");
+      List.of(
+          "erasure_deadline",
+          "write_routing",
+          "weight_port",
+          "storage",
+          "checkpoint_expiry",
+          "catch_up");
 
   public static final Tuning DEFAULT = parse(JsonNodeFactory.instance.objectNode(), 1);
 
@@ -61,8 +69,9 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
                 .withErasureDeadlineNanos(erasureDeadline.toNanos())
                 .withMaxSilenceNanos(expiry.maxSilence().toNanos()));
     WriteRouting writeRouting = reader.readEnum("write_routing", WriteRouting.LOCAL_COPY);
+    int weightPort = reader.readInteger("weight_port", 0, 0, NodeConfig.MAX_PORT);
     reader.checkAllSettingsKnown();
-    return new Tuning(source, worker, writeRouting);
+    return new Tuning(source, worker, writeRouting, weightPort);
   }
 
   /** Returns {@link #worker} with one worker's part of the node's compression threshold. */

@@ -203,10 +203,15 @@ public final class Worker {
 
   /** Returns why this worker cannot serve all of its shards, if it cannot. */
   public Optional<String> findUnavailabilityReason() {
+    return findUnavailabilityReason(false);
+  }
+
+  /** With {@code ignoresLostQuorums}, a shard whose majority is unreachable gives no reason. */
+  public Optional<String> findUnavailabilityReason(boolean ignoresLostQuorums) {
     int nodeId = rpc.getLocalNodeId();
     return metadataService.getCurrent().nodes().containsKey(nodeId)
             && !metadataService.listFencedNodeIds().contains(nodeId)
-        ? replication.findUnavailabilityReason()
+        ? replication.findUnavailabilityReason(ignoresLostQuorums)
         : Optional.of(NOT_A_MEMBER);
   }
 

@@ -368,13 +368,18 @@ public final class Replication implements ChangeCursors {
   }
 
   /** Returns why a local copy refuses service or a shard has no quorum, if that is so. */
-  public Optional<String> findUnavailabilityReason() {
+  public Optional<String> findUnavailabilityReason(boolean ignoresLostQuorums) {
     return appliedVersion == 0
         ? Optional.of(NO_METADATA)
         : copies
-            .findUnavailabilityReason()
+            .findUnavailabilityReason(ignoresLostQuorums)
             .or(syncDelay::findSlowDiskReason)
             .or(this::findUnknownHorizonReason);
+  }
+
+  /** Returns how long a change has recently waited for the local disk. */
+  public long getSyncDelayNanos() {
+    return syncDelay.getAverageNanos();
   }
 
   private Optional<String> findUnknownHorizonReason() {

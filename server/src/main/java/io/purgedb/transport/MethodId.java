@@ -91,7 +91,8 @@ public enum MethodId {
   READ_METADATA(68, Endpoint.METADATA),
   PROPOSE_METADATA(69, Endpoint.METADATA),
   ACCEPT_METADATA_LOSS(70, Endpoint.METADATA),
-  PREPARE_FEATURE_LEVEL(152, Endpoint.METADATA);
+  PREPARE_FEATURE_LEVEL(152, Endpoint.METADATA),
+  EXCHANGE_LOAD_REPORTS(190, Endpoint.METADATA);
 
   /** Each endpoint has its own {@link Rpc}, and thus its own codes from 0 to 255. */
   enum Endpoint {

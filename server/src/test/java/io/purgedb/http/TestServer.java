@@ -3,6 +3,7 @@ package io.purgedb.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.load.ClusterLoad;
 import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.HashQueue;
 import io.purgedb.http.auth.SessionCookies;
@@ -64,6 +65,10 @@ public final class TestServer implements AutoCloseable {
     TestConnection connection = new TestConnection(server.getAddress());
     connections.add(connection);
     return connection;
+  }
+
+  void applyLoad(ClusterLoad load) {
+    server.applyLoad(load);
   }
 
   int getPort() {

@@ -132,7 +132,8 @@ final class LocalCluster implements AutoCloseable {
   void startNode(int nodeId) throws IOException {
     Path configFile = getConfigFile(nodeId);
     NodeConfig file = NodeConfigFile.read(configFile);
-    Tuning tuning = new Tuning(file.tuning().source(), workerConfig, file.tuning().writeRouting());
+    Tuning tuning =
+        new Tuning(file.tuning().source(), workerConfig, file.tuning().writeRouting(), 0);
     NodeConfig config =
         new NodeConfig(
             file.nodeId(),

@@ -88,6 +88,7 @@ final class HttpClientConnection extends SimpleChannelInboundHandler<HttpObject>
       if (isKeepAlive) {
         listener.onReady();
       } else {
+        listener.onCloseAnnounced();
         close("connection closed");
       }
     }

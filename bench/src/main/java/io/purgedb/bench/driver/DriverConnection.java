@@ -15,6 +15,9 @@ public interface DriverConnection {
 
     void onResponse(DriverResponse response);
 
+    /** The server has announced the close that follows, in the response before it. */
+    default void onCloseAnnounced() {}
+
     /** The last event: the connection was closed or could not be established. */
     void onClosed(String reason);
   }

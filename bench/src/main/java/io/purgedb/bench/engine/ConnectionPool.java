@@ -10,6 +10,7 @@ import io.purgedb.bench.driver.DriverResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * One event loop's connections to all endpoints. Requests rotate over the endpoints that have an
  * idle connection. A connection is reopened a delay after it closes, so a stopped endpoint is
  * skipped and retried.
+ *
+ * <p>A connection that a response ends is reopened at once to the next endpoint, as by a balancer
+ * in TCP mode. An endpoint that has lost connections gets proportionally fewer requests.
  */
 final class ConnectionPool {
   private static final long FAILURE_DELAY_MILLIS = 250;
@@ -45,7 +49,10 @@ final class ConnectionPool {
   private final List<PooledConnection> connections = new ArrayList<>();
   private final List<Deque<PooledConnection>> idleByEndpoint = new ArrayList<>();
   private boolean pausesAfterFailure = true;
+  private int[] connectionCounts = {};
+  private int initialCountPerEndpoint;
   private int nextEndpointIndex;
+  private int nextReconnectIndex;
 
   ConnectionPool(Driver driver, EventLoop eventLoop, Listener listener) {
     this.driver = driver;
@@ -55,6 +62,10 @@ final class ConnectionPool {
 
   void openConnections(int countPerEndpoint) {
     int endpointCount = driver.getEndpointNames().size();
+    initialCountPerEndpoint = countPerEndpoint;
+    connectionCounts = new int[endpointCount];
+    Arrays.fill(connectionCounts, countPerEndpoint);
+    nextReconnectIndex = ThreadLocalRandom.current().nextInt(endpointCount);
     for (int endpointIndex = 0; endpointIndex < endpointCount; endpointIndex++) {
       idleByEndpoint.add(new ArrayDeque<>());
       for (int count = 0; count < countPerEndpoint; count++) {
@@ -71,13 +82,21 @@ final class ConnectionPool {
 
   /** Returns the next endpoint with an idle connection that {@code isUsable} accepts, or -1. */
   int findIdleEndpoint(IntPredicate isUsable) {
+    int fallbackIndex = -1;
     for (int offset = 0; offset < idleByEndpoint.size(); offset++) {
       int endpointIndex = (nextEndpointIndex + offset) % idleByEndpoint.size();
       if (!idleByEndpoint.get(endpointIndex).isEmpty() && isUsable.test(endpointIndex)) {
-        return endpointIndex;
+        int count = connectionCounts[endpointIndex];
+        if (count >= initialCountPerEndpoint
+            || ThreadLocalRandom.current().nextInt(initialCountPerEndpoint) < count) {
+          return endpointIndex;
+        }
+        if (fallbackIndex < 0 || count > connectionCounts[fallbackIndex]) {
+          fallbackIndex = endpointIndex;
+        }
       }
     }
-    return -1;
+    return fallbackIndex;
   }
 
   /**
@@ -131,7 +150,9 @@ final class ConnectionPool {
   }
 
   private final class PooledConnection implements DriverConnection.Listener {
-    private final int endpointIndex;
+    private final int initialEndpointIndex;
+    private int endpointIndex;
+    private boolean isCloseAnnounced;
     private @Nullable DriverConnection delegate;
     private @Nullable Operation operation;
     private long scheduledNanos;
@@ -144,6 +165,7 @@ final class ConnectionPool {
     private int closeCount;
 
     PooledConnection(int endpointIndex) {
+      initialEndpointIndex = endpointIndex;
       this.endpointIndex = endpointIndex;
     }
 
@@ -183,6 +205,11 @@ final class ConnectionPool {
     }
 
     @Override
+    public void onCloseAnnounced() {
+      isCloseAnnounced = true;
+    }
+
+    @Override
     public void onClosed(String reason) {
       if (eventLoop.isShuttingDown()) {
         return;
@@ -193,8 +220,24 @@ final class ConnectionPool {
       if (operation != null) {
         onResponse(new DriverResponse.Failed(reason, ""));
       }
+      boolean reconnectsAtOnce = isCloseAnnounced && !hasFailed;
+      isCloseAnnounced = false;
       hasFailed = false;
-      eventLoop.schedule(this::open, FAILURE_DELAY_MILLIS, MILLISECONDS);
+      if (reconnectsAtOnce) {
+        nextReconnectIndex = (nextReconnectIndex + 1) % connectionCounts.length;
+        setEndpoint(nextReconnectIndex);
+        eventLoop.execute(this::open);
+      } else {
+        // Otherwise a stopped endpoint would collect all connections that move.
+        setEndpoint(initialEndpointIndex);
+        eventLoop.schedule(this::open, FAILURE_DELAY_MILLIS, MILLISECONDS);
+      }
+    }
+
+    private void setEndpoint(int newIndex) {
+      connectionCounts[endpointIndex]--;
+      connectionCounts[newIndex]++;
+      endpointIndex = newIndex;
     }
   }
 }

@@ -7,6 +7,7 @@ import io.purgedb.bench.check.Operation;
 import io.purgedb.bench.driver.DriverConnection;
 import io.purgedb.bench.driver.DriverResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,31 @@ class ConnectionPoolTest implements ConnectionPool.Listener {
     channel.advanceTimeBy(1, TimeUnit.SECONDS);
     channel.runPendingTasks();
     assertThat(driver.listeners).hasSize(16);
+  }
+
+  @Test
+  void movesConnectionsThatTheServerEndsAndReturnsThemAfterFailure() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    driver.endpointNames = List.of("a", "b", "c");
+    ConnectionPool pool = new ConnectionPool(driver, channel.eventLoop(), this);
+    pool.openConnections(4);
+
+    for (int index = 0; index < driver.listeners.size(); index++) {
+      DriverConnection.Listener listener = driver.listeners.get(index);
+      listener.onReady();
+      if (driver.endpointIndexes.get(index) == 0) {
+        listener.onCloseAnnounced();
+        listener.onClosed("connection closed");
+        channel.runPendingTasks();
+      }
+    }
+    assertThat(pool.findIdleEndpoint(index -> index == 0)).isEqualTo(-1);
+    assertThat(driver.endpointIndexes.subList(12, driver.listeners.size())).contains(1, 2);
+
+    driver.listeners.getLast().onClosed("connect failed");
+    channel.advanceTimeBy(1, TimeUnit.SECONDS);
+    channel.runPendingTasks();
+    assertThat(driver.endpointIndexes.getLast()).isZero();
   }
 
   @Override

@@ -7,17 +7,19 @@ import io.purgedb.bench.driver.DriverRequest;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A driver with one endpoint, whose connections record requests and answer none. */
+/** A driver whose connections record requests and answer none. */
 final class StubDriver implements Driver {
   record SentRequest(DriverRequest request, DriverConnection.Listener listener) {}
 
   final List<DriverConnection.Listener> listeners = new ArrayList<>();
   final List<SentRequest> sentRequests = new ArrayList<>();
+  final List<Integer> endpointIndexes = new ArrayList<>();
+  List<String> endpointNames = List.of("db1.example.com");
   int closedCount;
 
   @Override
   public List<String> getEndpointNames() {
-    return List.of("db1.example.com");
+    return endpointNames;
   }
 
   @Override
@@ -27,6 +29,7 @@ final class StubDriver implements Driver {
   public DriverConnection openConnection(
       int endpointIndex, EventLoop eventLoop, DriverConnection.Listener listener) {
     listeners.add(listener);
+    endpointIndexes.add(endpointIndex);
     return new DriverConnection() {
       @Override
       public void send(DriverRequest request) {

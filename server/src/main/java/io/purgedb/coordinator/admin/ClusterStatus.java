@@ -3,6 +3,8 @@ package io.purgedb.coordinator.admin;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
+import io.purgedb.cluster.load.ClusterLoad;
+import io.purgedb.cluster.load.LoadReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +32,18 @@ public record ClusterStatus(
     List<WaitingMove> waitingMoves,
     List<CopyReport> copies) {
 
-  /** A member, with the totals of its copies, or null for those if it is unreachable. */
+  /** A member. {@code totals} and {@code load} are null if it is unreachable. */
   public record Node(
-      int id, String host, String zone, NodeInfo.State membership, @Nullable Totals totals) {}
+      int id,
+      String host,
+      String zone,
+      NodeInfo.State membership,
+      @Nullable Totals totals,
+      @Nullable Load load) {}
+
+  /** The part of a {@link LoadReport} that concerns operators. */
+  public record Load(
+      int weight, LoadReport.@Nullable Resource slowResource, LoadReport.Delays delays) {}
 
   /**
    * The state of a reachable node.
@@ -90,16 +101,22 @@ public record ClusterStatus(
       List<Integer> shardsWithoutQuorum) {}
 
   public static ClusterStatus create(ClusterReport report) {
+    return createWithLoad(report, ClusterLoad.UNKNOWN);
+  }
+
+  public static ClusterStatus createWithLoad(ClusterReport report, ClusterLoad clusterLoad) {
     List<Node> nodes = new ArrayList<>();
     for (NodeInfo member : report.metadata().nodes().values()) {
       WorkerReport node = report.nodes().get(member.id());
+      LoadReport load = clusterLoad.reports().get(member.id());
       nodes.add(
           new Node(
               member.id(),
               member.host(),
               member.zone(),
               member.state(),
-              node == null ? null : Totals.create(node)));
+              node == null ? null : Totals.create(node),
+              load == null ? null : new Load(load.weight(), load.slowResource(), load.delays())));
     }
     List<Database> databases = new ArrayList<>();
     List<CopyReport> copies = new ArrayList<>();

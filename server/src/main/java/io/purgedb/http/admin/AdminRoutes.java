@@ -2,6 +2,7 @@ package io.purgedb.http.admin;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.load.ClusterLoad;
 import io.purgedb.coordinator.admin.AcceptedLoss;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.AdminService;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +36,10 @@ public final class AdminRoutes {
       List.of("database", "shard", "node", "consumer", "consumer_node");
 
   private final AdminService service;
+  private final Supplier<ClusterLoad> getLoad;
 
-  public AdminRoutes(AdminService service) {
+  public AdminRoutes(AdminService service, Supplier<ClusterLoad> getLoad) {
+    this.getLoad = getLoad;
     this.service = service;
   }
 
@@ -53,7 +57,7 @@ public final class AdminRoutes {
         routes,
         HttpMethod.GET,
         "/_cluster/status",
-        _ -> service.collectReport(ClusterStatus::create));
+        _ -> service.collectReport(report -> ClusterStatus.createWithLoad(report, getLoad.get())));
     addRoute(routes, HttpMethod.GET, "/_cluster/checkpoints", this::listCheckpoints);
     addRoute(routes, HttpMethod.POST, "/_cluster/checkpoints/expire", this::expireCheckpoints);
     addRoute(routes, HttpMethod.GET, "/_cluster/safe_to_stop", this::checkStopSafety);

@@ -31,7 +31,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -162,7 +161,8 @@ public final class LocalCopies {
     return replicaSets.get(shard);
   }
 
-  public Optional<String> findUnavailabilityReason() {
+  /** With {@code ignoresLostQuorums}, a shard whose majority is unreachable gives no reason. */
+  public Optional<String> findUnavailabilityReason(boolean ignoresLostQuorums) {
     for (ShardCopy copy : activity.listBusyCopies()) {
       // A shard that is moving here does not keep the node from serving.
       if (!copy.isServing()
@@ -171,17 +171,20 @@ public final class LocalCopies {
         return Optional.of(createRefusal(copy.getShard()).getReason());
       }
     }
+    Predicate<ShardCopy> needsPeer =
+        copy -> copy.isServing() && (!ignoresLostQuorums || hasReachableQuorum(copy.getShard()));
     return streamGroupsWithoutQuorum()
+        .filter(_ -> !ignoresLostQuorums)
         .findFirst()
         .map(shards -> "Shard " + shards.getFirst() + " has no reachable quorum.")
-        .or(this::findUnconfirmedCopyReason)
-        .or(this::findNoServingPeerReason);
+        .or(() -> findUnconfirmedCopyReason(needsPeer))
+        .or(() -> findNoServingPeerReason(needsPeer));
   }
 
   /** The grace period covers the peers of a new database, which create their copies later. */
-  private Optional<String> findNoServingPeerReason() {
+  private Optional<String> findNoServingPeerReason(Predicate<ShardCopy> needsPeer) {
     return activity.listBusyCopies().stream()
-        .filter(copy -> copy.isServing() && !copy.links.isEmpty())
+        .filter(copy -> needsPeer.test(copy) && !copy.links.isEmpty())
         .filter(copy -> loop.getNanos() - copy.lastServingPeerNanos > PEER_GRACE_PERIOD_NANOS)
         .filter(
             copy ->
@@ -190,9 +193,9 @@ public final class LocalCopies {
         .map(copy -> "No peer of shard " + copy.getShard() + " is serving.");
   }
 
-  private Optional<String> findUnconfirmedCopyReason() {
+  private Optional<String> findUnconfirmedCopyReason(Predicate<ShardCopy> needsPeer) {
     return activity.listBusyCopies().stream()
-        .filter(copy -> copy.isServing() && copy.reseed.isCheckpointStateUnknown())
+        .filter(copy -> needsPeer.test(copy) && copy.reseed.isCheckpointStateUnknown())
         .findFirst()
         .map(copy -> "No peer of shard " + copy.getShard() + " has answered yet.");
   }
@@ -203,9 +206,12 @@ public final class LocalCopies {
 
   private Stream<SequencedSet<ShardId>> streamGroupsWithoutQuorum() {
     return shardsByNodeIds.values().stream()
-        .filter(
-            shards ->
-                !Objects.requireNonNull(findReplicaSet(shards.getFirst())).hasReachableQuorum());
+        .filter(shards -> !hasReachableQuorum(shards.getFirst()));
+  }
+
+  private boolean hasReachableQuorum(ShardId shard) {
+    ReplicaSet replicaSet = findReplicaSet(shard);
+    return replicaSet == null || replicaSet.hasReachableQuorum();
   }
 
   /** Returns whether each shard of this node has two other, reachable nodes. */

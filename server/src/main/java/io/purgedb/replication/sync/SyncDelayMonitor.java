@@ -37,7 +37,7 @@ public final class SyncDelayMonitor {
                 .formatted(TimeUnit.NANOSECONDS.toMillis(averageNanos), MIN_SLOW_FACTOR));
   }
 
-  long getAverageNanos() {
+  public long getAverageNanos() {
     return averageNanos;
   }
 
