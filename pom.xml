@@ -136,6 +136,12 @@
         <artifactId>icu4j</artifactId>
         <version>79.1</version>
       </dependency>
+      <!-- Another version may fold other letters: see TextAnalyzer.TOKENIZER_REVISION. -->
+      <dependency>
+        <groupId>org.apache.lucene</groupId>
+        <artifactId>lucene-analysis-common</artifactId>
+        <version>10.6.0</version>
+      </dependency>
       <dependency>
         <groupId>org.roaringbitmap</groupId>
         <artifactId>RoaringBitmap</artifactId>

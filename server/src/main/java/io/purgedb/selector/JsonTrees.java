@@ -1,8 +1,10 @@
 package io.purgedb.selector;
 
+import io.purgedb.model.DatabaseException;
 import java.io.Reader;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.Predicate;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -52,6 +54,16 @@ public final class JsonTrees {
               .build());
 
   private JsonTrees() {}
+
+  /** Throws status 400 for an unknown member of {@code object}, on which the client may rely. */
+  public static void checkMemberNames(JsonNode object, List<String> knownNames) {
+    for (String name : object.propertyNames()) {
+      if (!knownNames.contains(name)) {
+        throw DatabaseException.createBadRequest(
+            "`" + name + "` would have no effect: expected only " + knownNames + ".");
+      }
+    }
+  }
 
   public static JsonNode parse(byte[] json) {
     return parseValue(json, JsonTrees::readNumber);

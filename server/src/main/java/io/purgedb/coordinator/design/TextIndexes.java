@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -19,6 +18,7 @@ final class TextIndexes {
   private static final Pattern ARRAY_INDEX = Pattern.compile("\\.[1-9]?[0-9](?=\\.|$)");
   private static final int MAX_VALUE_FIELD_COUNT = 32;
   private static final String FOLDING_ANALYZER = "simple_asciifolding";
+  private static final List<String> MEMBERS = List.of("fields", "default_analyzer", "value_fields");
 
   private TextIndexes() {}
 
@@ -26,8 +26,8 @@ final class TextIndexes {
   static @Nullable IndexDefinition parseIndex(
       String designId, String name, JsonNode index, Consumer<String> reportError) {
     JsonNode fields = index.path("fields");
-    Stream.of(JsonViews.FILTER, "selector", "filter", "field_analyzers")
-        .filter(index::has)
+    index.propertyNames().stream()
+        .filter(member -> !MEMBERS.contains(member))
         .forEach(member -> reportError.accept("A text index does not support `" + member + "`."));
     if (name.isEmpty() || !isFieldList(fields)) {
       reportError.accept(

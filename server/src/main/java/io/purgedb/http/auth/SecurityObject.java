@@ -3,6 +3,7 @@ package io.purgedb.http.auth;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Partition;
+import io.purgedb.selector.JsonTrees;
 import io.purgedb.users.Account;
 import java.util.Collections;
 import java.util.List;
@@ -78,10 +79,10 @@ public record SecurityObject(
    * part of {@link #parse}, because a stored object may have such members.
    */
   public static void checkMembers(JsonNode object, DatabaseInfo database) {
-    checkMemberNames(object, List.of("admins", "members", READ_ONLY_MEMBERS, PARTITIONS));
+    JsonTrees.checkMemberNames(object, List.of("admins", "members", READ_ONLY_MEMBERS, PARTITIONS));
     object.forEachEntry(
         (name, member) ->
-            checkMemberNames(
+            JsonTrees.checkMemberNames(
                 member,
                 name.equals(PARTITIONS)
                     ? List.of("readers", "writers", "erasers")
@@ -105,15 +106,6 @@ public record SecurityObject(
         || (account != null
             && partition != null
             && partitions.hasPermission(account, permission, partition));
-  }
-
-  private static void checkMemberNames(JsonNode object, List<String> knownNames) {
-    for (String name : object.propertyNames()) {
-      if (!knownNames.contains(name)) {
-        throw DatabaseException.createBadRequest(
-            "`" + name + "` would have no effect: expected only " + knownNames + ".");
-      }
-    }
   }
 
   private static Group parseGroup(JsonNode object, String groupName) {

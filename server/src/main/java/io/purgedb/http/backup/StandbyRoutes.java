@@ -11,6 +11,7 @@ import io.purgedb.http.Response;
 import io.purgedb.http.Route;
 import io.purgedb.http.RouteTable;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.selector.JsonTrees;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.List;
@@ -111,7 +112,9 @@ public record StandbyRoutes(StandbyService standbys) {
   }
 
   private static Resolution parseResolution(Request request) {
-    JsonNode keep = request.parseJsonObject().path("keep");
+    JsonNode body = request.parseJsonObject();
+    JsonTrees.checkMemberNames(body, List.of("keep"));
+    JsonNode keep = body.path("keep");
     if (!keep.isMissingNode()
         && !(keep.isArray() && keep.valueStream().allMatch(JsonNode::isString))) {
       throw DatabaseException.createBadRequest("`keep` must be an array of ids.");

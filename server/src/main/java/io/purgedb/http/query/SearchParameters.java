@@ -4,7 +4,9 @@ import io.purgedb.coordinator.search.SearchOptions;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.index.analysis.Highlighter;
+import io.purgedb.index.analysis.Query;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.selector.JsonTrees;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +24,8 @@ final class SearchParameters {
   private static final int MAX_SORT_KEY_COUNT = 5;
   private static final int MAX_RANGE_COUNT = 256;
   private static final int MAX_TAG_LENGTH = 128;
+  private static final List<String> RANGE_MEMBERS =
+      List.of("label", "min", "max", "min_inclusive", "max_inclusive");
   private static final String RANGES_FORMAT =
       "an object with an array of {label, min, max, min_inclusive, max_inclusive} for each field";
 
@@ -33,7 +37,7 @@ final class SearchParameters {
       throw DatabaseException.createBadRequest("The parameter `q` is required.");
     }
     return new SearchOptions(
-        text,
+        Query.normalizeSpaces(text),
         PartitionScope.findPartition(request, parameters.findString("partition")),
         parameters.getInt("limit", DEFAULT_HIT_COUNT, 0, MAX_HIT_COUNT),
         readNames(parameters, "sort", MAX_SORT_KEY_COUNT),
@@ -93,6 +97,7 @@ final class SearchParameters {
       Set<String> labels = new HashSet<>();
       for (JsonNode range : field.getValue()) {
         requireRanges(range.path("label").isString(), RANGES_FORMAT);
+        JsonTrees.checkMemberNames(range, RANGE_MEMBERS);
         String label = range.path("label").stringValue();
         requireRanges(labels.add(label), "distinct labels for each field");
         requireRanges(ranges.size() < MAX_RANGE_COUNT, "at most " + MAX_RANGE_COUNT + " ranges");

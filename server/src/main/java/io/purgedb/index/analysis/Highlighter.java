@@ -4,7 +4,6 @@ import io.purgedb.model.Document;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,23 +27,31 @@ public record Highlighter(TextAnalyzer analyzer, Query query) {
   /** Returns the first fragments with a match for each field, as HTML. */
   public Map<String, List<String>> highlightDocument(Document document, Options options) {
     Map<String, List<String>> fragmentsByField = new LinkedHashMap<>();
-    Map<Long, List<String>> fragmentsByHash = new HashMap<>();
+    Map<FieldFilter, List<String>> fragmentsByFilter = new LinkedHashMap<>();
     for (String field : options.fields()) {
-      long hash = StringValueCursor.computeFieldHash(field.replace("\\.", "."));
-      fragmentsByField.put(field, fragmentsByHash.computeIfAbsent(hash, _ -> new ArrayList<>()));
+      List<String> fragments = new ArrayList<>();
+      fragmentsByField.put(field, fragments);
+      fragmentsByFilter.put(analyzer.createFieldFilter(field.replace("\\.", ".")), fragments);
     }
     int remainingCount =
         Math.min(MAX_WORD_COUNT, MAX_COMPARISON_COUNT / Math.max(1, query.listWords().size()));
     StringValueCursor cursor = analyzer.openCursor(document);
     while (cursor != null && remainingCount > 0 && cursor.advanceValue()) {
-      List<String> fragments = fragmentsByHash.get(cursor.getFieldHash());
-      if (fragments != null && fragments.size() < options.fragmentCount) {
+      List<List<String>> targets = new ArrayList<>();
+      fragmentsByFilter.forEach(
+          (filter, fragments) -> {
+            if (filter.matchesField(cursor.getFieldHash())
+                && fragments.size() < options.fragmentCount) {
+              targets.add(fragments);
+            }
+          });
+      if (!targets.isEmpty() && cursor.isInsideValue()) {
         Words words = new Words(cursor, remainingCount);
         remainingCount -= 1 + words.terms.count;
         analyzer.normalizeTerms(words.terms, 0);
         words.terms.expandWords();
         query.listScoredClauses().forEach(clause -> words.markMatches(clause.getWords()));
-        words.addFragments(options, fragments);
+        targets.forEach(fragments -> words.addFragments(options, fragments));
       }
     }
     return fragmentsByField;

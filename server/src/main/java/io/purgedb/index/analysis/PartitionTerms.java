@@ -38,9 +38,7 @@ public final class PartitionTerms {
       byte[] word =
           (TermList.INTERNAL_MARKER + HEX.toHexDigits(hash.high()) + HEX.toHexDigits(hash.low()))
               .getBytes(US_ASCII);
-      System.arraycopy(
-          word, 0, terms.content.reserve(word.length), terms.content.size, word.length);
-      terms.addWord(word.length, 0);
+      terms.addWord(word, 0);
     }
   }
 }

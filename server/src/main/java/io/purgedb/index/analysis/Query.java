@@ -16,6 +16,14 @@ public sealed interface Query
     return parse(text, new TextAnalyzer(List.of("*")));
   }
 
+  /**
+   * Returns {@code text} with a space for each Unicode white space that separates terms. The other
+   * nodes receive the result, so they agree on the clauses whatever their release.
+   */
+  static String normalizeSpaces(String text) {
+    return QueryParser.normalizeSpaces(text);
+  }
+
   default List<TermQuery> listWords() {
     List<Query> clauses = new ArrayList<>();
     addTextClauses(true, clauses);
@@ -90,7 +98,7 @@ public sealed interface Query
 
   /**
    * Matches the documents in which {@code words} are consecutive words of one string value. All but
-   * the last are exact.
+   * the last are exact, unless they have a {@link TermQuery#phraseEditCount}.
    */
   record Phrase(List<TermQuery> words) implements Query {}
 }

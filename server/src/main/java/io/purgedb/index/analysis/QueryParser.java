@@ -1,5 +1,6 @@
 package io.purgedb.index.analysis;
 
+import com.ibm.icu.lang.UCharacter;
 import io.purgedb.model.DatabaseException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,13 +21,18 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A backslash escapes the next character. The words of a phrase match consecutive words of one
- * value.
+ * value. A negated clause excludes its matches from the whole disjunction, unless its conjunction
+ * has only such clauses and is an operand of a written "OR". A term without a word is ignored: the
+ * methods return null for it.
  */
 final class QueryParser {
   private static final int MAX_WORD_COUNT = 256;
   private static final int MAX_DEPTH = 32;
   private static final String MATCH_ALL = "*:*";
-  private static final String UNSUPPORTED_CHARACTERS = "\"~^?[]{}!&|/";
+  private static final String UNSUPPORTED_CHARACTERS = "\"~^?[]{}!|";
+
+  /** By itself, each of these is punctuation. */
+  private static final String PUNCTUATION = "-+/";
 
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?(Infinity|\\d+(\\.\\d+)?([eE][+-]?\\d+)?)");
@@ -51,31 +57,77 @@ final class QueryParser {
     if (parser.position < text.length()) {
       throw parser.createError("unmatched ')'");
     }
+    if (query == null) {
+      throw parser.createError("the query has no letter or digit");
+    }
     return query;
   }
 
-  private Query parseDisjunction(@Nullable String field, int depth) {
-    List<Query> clauses = new ArrayList<>();
-    do {
-      clauses.add(parseConjunction(field, depth));
-    } while (acceptKeyword("OR") || (position < text.length() && text.charAt(position) != ')'));
-    return combineClauses(clauses, Query.Or::new);
+  /** Quoted and escaped characters stay, because a value field compares them. */
+  static String normalizeSpaces(String text) {
+    char[] characters = text.toCharArray();
+    boolean isQuoted = false;
+    for (int index = 0; index < characters.length; index++) {
+      char character = characters[index];
+      isQuoted ^= character == '"';
+      if (character == '\\') {
+        index++;
+      } else if (!isQuoted && character >= 0x80 && UCharacter.isUWhiteSpace(character)) {
+        characters[index] = ' ';
+      }
+    }
+    return new String(characters);
   }
 
-  private Query parseConjunction(@Nullable String field, int depth) {
-    List<Query> clauses = new ArrayList<>();
+  private @Nullable Query parseDisjunction(@Nullable String field, int depth) {
+    List<Query> alternatives = new ArrayList<>();
+    List<Query> exclusions = new ArrayList<>();
+    boolean precedesOr = false;
     do {
-      clauses.add(parseClause(field, false, depth));
-    } while (acceptKeyword("AND") || isAtKeyword("NOT"));
+      boolean followsOr = precedesOr;
+      List<Query> clauses = parseConjunction(field, depth);
+      precedesOr = acceptKeyword("OR");
+      if (!(followsOr || precedesOr) || !clauses.stream().allMatch(Query.Not.class::isInstance)) {
+        clauses.stream().filter(Query.Not.class::isInstance).forEach(exclusions::add);
+        clauses.removeIf(Query.Not.class::isInstance);
+      }
+      addClause(alternatives, combineClauses(clauses, Query.And::new));
+    } while (precedesOr || (position < text.length() && text.charAt(position) != ')'));
+    Query included = combineClauses(alternatives, Query.Or::new);
+    if (exclusions.isEmpty()) {
+      return included;
+    }
+    List<Query> clauses = new ArrayList<>();
+    if (included instanceof Query.And(List<Query> required)) {
+      clauses.addAll(required);
+    } else {
+      addClause(clauses, included);
+    }
+    clauses.addAll(exclusions);
     return combineClauses(clauses, Query.And::new);
   }
 
-  private Query parseClause(@Nullable String field, boolean followsField, int depth) {
+  private List<Query> parseConjunction(@Nullable String field, int depth) {
+    List<Query> clauses = new ArrayList<>();
+    do {
+      addClause(clauses, parseClause(field, false, depth));
+    } while (acceptKeyword("AND") || isAtKeyword("NOT"));
+    return clauses;
+  }
+
+  private static void addClause(List<Query> clauses, @Nullable Query clause) {
+    if (clause != null) {
+      clauses.add(clause);
+    }
+  }
+
+  private @Nullable Query parseClause(@Nullable String field, boolean followsField, int depth) {
     if (depth > MAX_DEPTH) {
       throw createError("the nesting depth exceeds " + MAX_DEPTH);
     }
     if (acceptKeyword("NOT")) {
-      return new Query.Not(parseClause(field, followsField, depth + 1));
+      Query clause = parseClause(field, followsField, depth + 1);
+      return clause == null ? null : new Query.Not(clause);
     }
     if (!followsField && acceptKeyword(MATCH_ALL)) {
       countWords(1);
@@ -86,7 +138,8 @@ final class QueryParser {
       if (!acceptCharacter(')')) {
         throw createError("expected ')'");
       }
-      return group;
+      // The parentheses end the effect of a negation on other clauses.
+      return group instanceof Query.Not ? new Query.And(List.of(group)) : group;
     }
     if (acceptCharacter('[') || acceptCharacter('{')) {
       return parseRange(field);
@@ -118,8 +171,12 @@ final class QueryParser {
       countWords(1);
       return ValueRange.create(valueField, value, true, value, true);
     }
+    if (field != null && !analyzer.mayHoldField(field)) {
+      throw createError(
+          "the index has no field `" + field + "`; see its `fields` and `value_fields`");
+    }
     Query phrase = createPhrase(token, field, isPrefix);
-    return editCount == 0 ? phrase : createFuzzyTerm(phrase, field, editCount);
+    return phrase == null || editCount == 0 ? phrase : createFuzzyTerm(phrase, editCount);
   }
 
   private int readEditCount() {
@@ -131,19 +188,27 @@ final class QueryParser {
   }
 
   /** Each smaller distance is a further clause, so that closer words score higher. */
-  private Query createFuzzyTerm(Query exact, @Nullable String field, int maxEditCount) {
-    countWords(WORDS_PER_FUZZY_TERM - 1);
-    List<Query> clauses = new ArrayList<>(List.of(exact));
-    for (int editCount = 1; editCount <= maxEditCount; editCount++) {
-      TermQuery similar = new TermQuery(terms, 0, field, false, editCount);
-      if (terms.count > 1
-          || similar.createMatcher().getCharacterCount() > TermMatcher.MAX_FUZZY_CHARACTER_COUNT) {
+  private Query createFuzzyTerm(Query exact, int maxEditCount) {
+    List<TermQuery> words = exact.getWords();
+    int spacedCount = (int) words.stream().filter(word -> !word.isUnspacedLetter()).count();
+    countWords(Math.max(1, spacedCount) * (WORDS_PER_FUZZY_TERM - 1));
+    for (TermQuery word : words) {
+      if (word.withMaxEditCount(1).createMatcher().getCharacterCount()
+          > TermMatcher.MAX_FUZZY_CHARACTER_COUNT) {
         throw createError(
-            "'~' needs one word of at most "
-                + TermMatcher.MAX_FUZZY_CHARACTER_COUNT
-                + " characters");
+            "'~' needs words of at most " + TermMatcher.MAX_FUZZY_CHARACTER_COUNT + " characters");
       }
-      clauses.add(similar);
+    }
+    List<Query> clauses = new ArrayList<>(List.of(exact));
+    for (int count = 1; count <= maxEditCount; count++) {
+      int editCount = count;
+      if (exact instanceof TermQuery word) {
+        clauses.add(word.withMaxEditCount(editCount));
+      } else if (spacedCount > 0 || editCount < words.size()) {
+        clauses.add(
+            new Query.Phrase(
+                words.stream().map(word -> word.withPhraseEditCount(editCount)).toList()));
+      }
     }
     return new Query.Or(List.copyOf(clauses));
   }
@@ -208,8 +273,7 @@ final class QueryParser {
       char character = text.charAt(position);
       if (character == '\\' && position + 1 < text.length()) {
         character = text.charAt(++position);
-      } else if (UNSUPPORTED_CHARACTERS.indexOf(character) >= 0
-          || (token.isEmpty() && "+-<>=".indexOf(character) >= 0)) {
+      } else if (isUnsupportedOperator(character, token.isEmpty())) {
         throw createError("the operator '" + character + "' is not supported");
       }
       token.append(character);
@@ -219,6 +283,13 @@ final class QueryParser {
       throw createError("expected a term");
     }
     return token.toString();
+  }
+
+  private boolean isUnsupportedOperator(char character, boolean startsTerm) {
+    return UNSUPPORTED_CHARACTERS.indexOf(character) >= 0
+        || text.startsWith("&&", position)
+        || (startsTerm && "<>=".indexOf(character) >= 0)
+        || (startsTerm && PUNCTUATION.indexOf(character) >= 0 && !isDelimiter(position + 1));
   }
 
   private String readQuotedText() {
@@ -233,23 +304,28 @@ final class QueryParser {
     return token.toString();
   }
 
-  private Query createPhrase(String token, @Nullable String field, boolean isPrefix) {
+  private @Nullable Query createPhrase(String token, @Nullable String field, boolean isPrefix) {
     terms.clear();
     WordTokenizer.tokenizeWords(JsonStrings.encodeContent(token), 0, 0, terms, MAX_WORD_COUNT + 1);
     if (terms.count == 0) {
-      throw createError("the term has no letter or digit");
+      return null;
     }
     countWords(terms.count);
     analyzer.normalizeTerms(terms, 0);
     terms.expandWords();
+    FieldFilter filter = field == null ? null : analyzer.createFieldFilter(field);
     List<TermQuery> words = new ArrayList<>();
     for (int index = 0; index < terms.count; index++) {
-      words.add(new TermQuery(terms, index, field, isPrefix && index == terms.count - 1));
+      words.add(new TermQuery(terms, index, filter, isPrefix && index == terms.count - 1));
     }
     return words.size() == 1 ? words.getFirst() : new Query.Phrase(List.copyOf(words));
   }
 
-  private static Query combineClauses(List<Query> clauses, Function<List<Query>, Query> operator) {
+  private static @Nullable Query combineClauses(
+      List<Query> clauses, Function<List<Query>, Query> operator) {
+    if (clauses.isEmpty()) {
+      return null;
+    }
     return clauses.size() == 1 ? clauses.getFirst() : operator.apply(List.copyOf(clauses));
   }
 

@@ -1,29 +1,39 @@
 package io.purgedb.index.analysis;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.purgedb.model.JsonTokenizer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Iterates over the string values of a validated JSON object that a text index selects. */
+/** Iterates over the strings and booleans of a validated JSON object that a text index selects. */
 public final class StringValueCursor {
   private static final long ROOT_HASH = 0xCBF29CE484222325L;
   private static final int IS_SELECTED = 1;
   private static final int IS_OBJECT = 2;
+  private static final int FRAME_LENGTH = 3;
+  private static final byte[] TRUE_WORD = "true".getBytes(US_ASCII);
+  private static final byte[] FALSE_WORD = "false".getBytes(US_ASCII);
 
   private final byte[] json;
   private final long[] selectedHashes;
   private final @Nullable PathMatcher matcher;
 
-  /** Two entries for each open container: its path hash and its flags. */
-  private long[] stack = new long[16];
+  /** For each open container: the hash of its scope, its path hash and its flags. */
+  private long[] stack = new long[4 * FRAME_LENGTH];
 
   private int stackSize;
   private long pathHash = ROOT_HASH;
+
+  /** The hash of the scope that {@link FieldFilter} defines. */
+  private long scopeHash;
+
   private boolean isSelected;
   private boolean isInsideValue;
+  private boolean isAtBoolean;
   private int position;
 
-  /** The path hash of the last word, or 0 if a separator follows it. */
+  /** The field hash of the last word, or 0 if a separator follows it. */
   private long lastWordHash;
 
   /** Whether the current value would otherwise continue an earlier one with the same path. */
@@ -44,7 +54,7 @@ public final class StringValueCursor {
     for (int index = 0; index < path.length(); index = path.offsetByCodePoints(index, 1)) {
       hash = extendHash(hash, path.codePointAt(index));
     }
-    return hash;
+    return hash & ~FieldFilter.IS_BOOLEAN;
   }
 
   /** Skips the rest of the current value. Returns false if no selected value follows. */
@@ -52,6 +62,7 @@ public final class StringValueCursor {
     int offset = isInsideValue ? JsonTokenizer.skipString(json, position) : position;
     boolean expectsName = false;
     isInsideValue = false;
+    isAtBoolean = false;
     while (!isInsideValue && offset < json.length) {
       int token = json[offset++];
       if (token == '"' && expectsName) {
@@ -61,6 +72,7 @@ public final class StringValueCursor {
         isInsideValue = isSelected;
         offset = isSelected ? offset : JsonTokenizer.skipString(json, offset);
       } else if (token == ',') {
+        scopeHash = stack[stackSize - 3];
         pathHash = stack[stackSize - 2];
         isSelected = (stack[stackSize - 1] & IS_SELECTED) != 0;
         expectsName = (stack[stackSize - 1] & IS_OBJECT) != 0;
@@ -70,6 +82,7 @@ public final class StringValueCursor {
           stack = Arrays.copyOf(stack, stackSize * 2);
         }
         expectsName = token == '{';
+        stack[stackSize++] = scopeHash;
         stack[stackSize++] = pathHash;
         stack[stackSize++] = (isSelected ? IS_SELECTED : 0) | (expectsName ? IS_OBJECT : 0);
         if (matcher != null) {
@@ -77,15 +90,18 @@ public final class StringValueCursor {
           isSelected |= !expectsName && matcher.enterElement();
         }
       } else if (token == '}' || token == ']') {
-        stackSize -= 2;
+        stackSize -= FRAME_LENGTH;
         if (matcher != null) {
           matcher.closeContainer();
         }
+      } else if ((token == 't' || token == 'f') && isSelected) {
+        isAtBoolean = true;
+        break;
       }
     }
     position = offset;
-    needsSeparator = pathHash == lastWordHash;
-    return isInsideValue;
+    needsSeparator = getFieldHash() == lastWordHash;
+    return isInsideValue || isAtBoolean;
   }
 
   /** Appends words of the current value until it ends, or {@code terms} has {@code termLimit}. */
@@ -95,9 +111,15 @@ public final class StringValueCursor {
       needsSeparator = false;
       lastWordHash = 0;
     }
+    long fieldHash = getFieldHash();
+    if (isAtBoolean) {
+      terms.addWord(json[position - 1] == 't' ? TRUE_WORD : FALSE_WORD, fieldHash);
+      lastWordHash = fieldHash;
+      return;
+    }
     int startCount = terms.count;
-    position = WordTokenizer.tokenizeWords(json, position, pathHash, terms, termLimit);
-    lastWordHash = terms.count > startCount ? pathHash : lastWordHash;
+    position = WordTokenizer.tokenizeWords(json, position, fieldHash, terms, termLimit);
+    lastWordHash = terms.count > startCount ? fieldHash : lastWordHash;
     if (json[position] == '"') {
       position++;
       isInsideValue = false;
@@ -109,8 +131,15 @@ public final class StringValueCursor {
     return isInsideValue;
   }
 
+  /** Returns the field hash of the current value's terms. */
   long getFieldHash() {
-    return pathHash;
+    return FieldFilter.combineHashes(scopeHash, pathHash)
+        | (isAtBoolean ? FieldFilter.IS_BOOLEAN : 0);
+  }
+
+  /** Returns {@link #computeFieldHash} of the current path. */
+  private long getPathHash() {
+    return pathHash & ~FieldFilter.IS_BOOLEAN;
   }
 
   byte[] getJson() {
@@ -127,11 +156,13 @@ public final class StringValueCursor {
       long parentHash = pathHash;
       pathHash = ROOT_HASH;
       appendName(nameOffset);
-      isSelected |= matcher.enterMember(pathHash);
+      isSelected |= matcher.enterMember(getPathHash());
       pathHash = parentHash;
     }
     int endOffset = appendName(nameOffset);
-    isSelected = isSelected || Arrays.binarySearch(selectedHashes, pathHash) >= 0;
+    boolean isListed = Arrays.binarySearch(selectedHashes, getPathHash()) >= 0;
+    isSelected |= isListed;
+    scopeHash = isListed || stackSize == FRAME_LENGTH ? pathHash : scopeHash;
     return endOffset;
   }
 

@@ -72,6 +72,12 @@ public final class TermList {
     count++;
   }
 
+  void addWord(byte[] word, long fieldHash) {
+    System.arraycopy(
+        word, 0, content.reserve(word.length + MAX_INLINE_BYTES), content.size, word.length);
+    addWord(word.length, fieldHash);
+  }
+
   /** Adds a term that only takes a position, so that no phrase continues across it. */
   void addSeparator() {
     reserveKeys(1);
@@ -100,9 +106,7 @@ public final class TermList {
     }
   }
 
-  /**
-   * Applies {@code mapper}, which lengthens no word, to the non-ASCII words from {@code start} on.
-   */
+  /** Applies {@code mapper} to the non-ASCII words from {@code start} on. */
   void mapNonAsciiWords(int start, UnaryOperator<String> mapper) {
     int end = count;
     for (int index = start; index < end; index++) {

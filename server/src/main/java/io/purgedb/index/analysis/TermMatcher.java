@@ -42,8 +42,7 @@ public final class TermMatcher {
         query.maxEditCount == 0
             ? query.hasLeadingBytes(term, offset, termLength)
             : isSimilar(term, offset, termLength - WordTokenizer.FIELD_HASH_BYTES - 1);
-    return matchesWord
-        && (!query.hasField || TermQuery.getFieldHash(term, offset, termLength) == query.fieldHash);
+    return matchesWord && query.matchesField(TermQuery.getFieldHash(term, offset, termLength));
   }
 
   /** Returns the length of a prefix of the last tested term that no matching term has, or 0. */

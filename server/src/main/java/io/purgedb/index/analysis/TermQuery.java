@@ -11,31 +11,62 @@ public final class TermQuery implements Query {
 
   public final int length;
   public final long stemHash;
-  public final boolean hasField;
-  public final long fieldHash;
+
+  /** The most insertions, deletions, replacements and swaps of characters in a matching word. */
+  public final int maxEditCount;
+
+  /** In a fuzzy term of several words, the most edits of all of them together; otherwise 0. */
+  public final int phraseEditCount;
 
   /** The length of the word at the start of {@link #bytes}. */
   final int wordLength;
 
-  /** The most insertions, deletions, replacements and swaps of characters in a matching word. */
-  final int maxEditCount;
+  /** Is null for any field. */
+  private final @Nullable FieldFilter field;
 
   /** Takes the word of the external term {@code termIndex}. A null {@code field} is any field. */
-  TermQuery(TermList terms, int termIndex, @Nullable String field, boolean isPrefix) {
-    this(terms, termIndex, field, isPrefix, 0);
+  TermQuery(TermList terms, int termIndex, @Nullable FieldFilter field, boolean isPrefix) {
+    int offset = terms.getOffset(termIndex);
+    int wordLength = terms.getLength(termIndex) - WordTokenizer.FIELD_HASH_BYTES - 1;
+    byte[] bytes =
+        Arrays.copyOfRange(terms.content.bytes, offset, offset + wordLength + 2 * Bytes.PADDING);
+    this(bytes, wordLength, field, isPrefix, 0, 0);
   }
 
-  TermQuery(
-      TermList terms, int termIndex, @Nullable String field, boolean isPrefix, int maxEditCount) {
-    int offset = terms.getOffset(termIndex);
-    this.wordLength = terms.getLength(termIndex) - WordTokenizer.FIELD_HASH_BYTES - 1;
+  private TermQuery(
+      byte[] bytes,
+      int wordLength,
+      @Nullable FieldFilter field,
+      boolean isPrefix,
+      int maxEditCount,
+      int phraseEditCount) {
+    this.bytes = bytes;
+    this.wordLength = wordLength;
+    this.field = field;
     this.maxEditCount = maxEditCount;
+    this.phraseEditCount = phraseEditCount;
     this.length = maxEditCount > 0 ? 0 : wordLength + (isPrefix ? 0 : 1);
-    this.bytes =
-        Arrays.copyOfRange(terms.content.bytes, offset, offset + wordLength + 2 * Bytes.PADDING);
     this.stemHash = Bytes.computeHash(bytes, 0, length, 0);
-    this.hasField = field != null;
-    this.fieldHash = field == null ? 0 : StringValueCursor.computeFieldHash(field);
+  }
+
+  public TermQuery withMaxEditCount(int editCount) {
+    return new TermQuery(bytes, wordLength, field, false, editCount, 0);
+  }
+
+  /** A letter of a script without spaces stays exact: an edit affects it as a whole word. */
+  TermQuery withPhraseEditCount(int editCount) {
+    return new TermQuery(
+        bytes, wordLength, field, false, isUnspacedLetter() ? 0 : editCount, editCount);
+  }
+
+  boolean isUnspacedLetter() {
+    return WordTokenizer.isUnspacedLetter(bytes, 0);
+  }
+
+  public boolean matchesField(long fieldHash) {
+    return field == null
+        ? (fieldHash & FieldFilter.IS_BOOLEAN) == 0
+        : field.matchesField(fieldHash);
   }
 
   public static long getFieldHash(byte[] term, int offset, int termLength) {

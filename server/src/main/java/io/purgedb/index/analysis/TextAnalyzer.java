@@ -9,22 +9,28 @@ import io.purgedb.storage.ShardStore;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tokenizes the string values of a document's winning revision. A field path is the dotted member
- * names from the root, arrays are transparent, and a selected path includes everything below it. A
- * selected path may also have the escape sequences and array indexes of a selector's path.
+ * Tokenizes the strings and booleans of a document's winning revision. A field path is the dotted
+ * member names from the root, arrays are transparent, and a selected path includes everything below
+ * it. A selected path may also have the escape sequences and array indexes of a selector's path.
  */
 public final class TextAnalyzer implements WordAnalyzer {
   /** The Java release that 0.1.0 ran on. */
   private static final int FIRST_JAVA_RELEASE = 25;
 
-  /** Counts the changes of {@link WordTokenizer} that give a text other terms. */
-  private static final long TOKENIZER_REVISION = 4;
+  /** Counts the changes of the analysis, or of Lucene's filters, that give a text other terms. */
+  private static final long TOKENIZER_REVISION = 5;
 
   /** Marks the term version of an index that needs a {@link PathMatcher}. */
   private static final long PATH_MATCHER_FLAG = 1L << 48;
+
+  private static final Pattern ESCAPE_OR_INDEX = Pattern.compile("\\\\|\\.\\d+(?=\\\\?\\.|$)");
+
+  /** The selected paths, without {@code *}. */
+  private final List<String> fields;
 
   private final boolean selectsAll;
   private final long[] selectedHashes;
@@ -45,8 +51,10 @@ public final class TextAnalyzer implements WordAnalyzer {
     foldsAccents = options.foldsAccents();
     valueFields = new ValueFields(options.valueFields());
     selectsAll = fields.contains("*");
-    selectedHashes = new long[selectsAll ? 0 : fields.size()];
-    Arrays.setAll(selectedHashes, index -> StringValueCursor.computeFieldHash(fields.get(index)));
+    this.fields = fields.stream().filter(field -> !field.equals("*")).toList();
+    selectedHashes = new long[this.fields.size()];
+    Arrays.setAll(
+        selectedHashes, index -> StringValueCursor.computeFieldHash(this.fields.get(index)));
     Arrays.sort(selectedHashes);
     pathTree = selectsAll ? null : PathMatcher.createTree(fields);
   }
@@ -88,6 +96,28 @@ public final class TextAnalyzer implements WordAnalyzer {
         && (selectsAll
             || Arrays.binarySearch(selectedHashes, StringValueCursor.computeFieldHash(path)) >= 0
             || (end > 0 && selectsField(path.substring(0, end))));
+  }
+
+  /** Returns whether the index can have words at or below {@code path}. */
+  boolean mayHoldField(String path) {
+    String queriedPath = simplifyPath(path);
+    return !path.equals("_id")
+        && (selectsAll
+            || fields.stream()
+                .map(TextAnalyzer::simplifyPath)
+                .anyMatch(
+                    field ->
+                        FieldFilter.isAtOrBelow(queriedPath, field)
+                            || FieldFilter.isAtOrBelow(field, queriedPath)));
+  }
+
+  /** Removes the backslashes, and the numbers that may be array indexes. */
+  private static String simplifyPath(String path) {
+    return ESCAPE_OR_INDEX.matcher(path).replaceAll("");
+  }
+
+  FieldFilter createFieldFilter(String path) {
+    return new FieldFilter(path, fields);
   }
 
   @Override

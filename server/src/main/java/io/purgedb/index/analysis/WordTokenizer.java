@@ -14,13 +14,15 @@ import static io.purgedb.index.analysis.CharacterClasses.getCharacterClass;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.selector.NfcTrees;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /**
  * Splits a JSON string into terms. A word is a run of letters, digits, combining marks and
  * underscores, or one letter of a script without spaces with its marks. An accent starts no word,
  * because it may compose with the separator before it. A word loses its ignorable characters, and
- * is put into normalization form KC, case-folded and truncated to {@link #MAX_WORD_BYTES}. A term
- * is the word, a zero byte and the field path's hash.
+ * is put into normalization form KC, case-folded and truncated to {@link #MAX_WORD_BYTES}. A point
+ * or comma in a number follows {@link DecimalNumbers}. A term is the word, a zero byte and the
+ * field path's hash.
  */
 public final class WordTokenizer {
   static final int MAX_WORD_BYTES = 255;
@@ -39,8 +41,15 @@ public final class WordTokenizer {
 
   private static final int SHARP_S = 0xDF;
 
-  /** The bytes that end a word by themselves, and are neither an escape nor the closing quote. */
-  private static final boolean[] IS_PLAIN_SEPARATOR = new boolean[256];
+  /**
+   * A byte ends a word by itself, and is neither an escape nor the closing quote, if its element
+   * has a bit in common with that of the next byte in {@link #SUCCESSOR_MASKS}.
+   */
+  private static final byte[] SEPARATOR_MASKS = new byte[256];
+
+  private static final byte[] SUCCESSOR_MASKS = new byte[256];
+  private static final byte ANY_SUCCESSOR = 1;
+  private static final byte NO_DIGIT_FOLLOWS = 2;
 
   /**
    * For a code point below 0x800 that is part of a word and needs no special treatment: the length
@@ -72,8 +81,15 @@ public final class WordTokenizer {
       WORD_MASKS[2 * length] = -1;
       WORD_MASKS[2 * length + (length - 1) / Long.BYTES] = -1L >>> (-length * Byte.SIZE);
     }
+    Arrays.fill(SUCCESSOR_MASKS, ANY_SUCCESSOR);
     for (int ascii = 0; ascii < 0x80; ascii++) {
-      IS_PLAIN_SEPARATOR[ascii] = getCharacterClass(ascii) == 0 && ascii != '"' && ascii != '\\';
+      if (getCharacterClass(ascii) == 0 && ascii != '"' && ascii != '\\') {
+        SEPARATOR_MASKS[ascii] =
+            DecimalNumbers.normalizeSeparator(ascii) == 0 ? ANY_SUCCESSOR : NO_DIGIT_FOLLOWS;
+      }
+      if (!Character.isDigit(ascii) && ascii != '.' && ascii != '\\') {
+        SUCCESSOR_MASKS[ascii] = ANY_SUCCESSOR | NO_DIGIT_FOLLOWS;
+      }
     }
   }
 
@@ -81,8 +97,8 @@ public final class WordTokenizer {
 
   /**
    * Appends the terms of a string's content from {@code offset}, until the string ends or {@code
-   * terms} has {@code termLimit} terms. The words of one character, such as a fraction, are
-   * appended together, and can exceed that limit.
+   * terms} has {@code termLimit} terms. The words of one character, such as a fraction, or of one
+   * code are appended together, and can exceed that limit.
    *
    * @return the offset of the closing quote, or else the offset at which to continue
    */
@@ -108,7 +124,8 @@ public final class WordTokenizer {
   private static int tokenizeShortWords(
       byte[] json, int offset, long fieldHash, TermList terms, int termLimit) {
     int start = offset;
-    int lastStart = json.length - TermList.MAX_INLINE_BYTES;
+    // A word, its separator and the next byte are read.
+    int lastStart = json.length - TermList.MAX_INLINE_BYTES - 2;
     for (int window = offset;
         window - start <= TermList.MAX_INLINE_BYTES && start <= lastStart;
         window += Long.SIZE) {
@@ -135,7 +152,7 @@ public final class WordTokenizer {
         keys[TermList.KEY_LENGTH * count] = first | (firstMask & CASE_BITS);
         keys[TermList.KEY_LENGTH * count + 1] = second | (secondMask & CASE_BITS);
         keys[TermList.KEY_LENGTH * count + 2] = fieldHash;
-        boolean isPlain = IS_PLAIN_SEPARATOR[separator];
+        boolean isPlain = (SEPARATOR_MASKS[separator] & SUCCESSOR_MASKS[json[end + 1] & 0xFF]) != 0;
         if (!isPlain && separator != '"') {
           return start;
         }
@@ -253,6 +270,7 @@ public final class WordTokenizer {
       position += 1 - continuation;
     }
     int wordEnd = position;
+    boolean hasSeparator = false;
     while (json[position] != '"') {
       int decoded = JsonStrings.decodeCharacter(json, position);
       int characterClass = getCharacterClass(JsonStrings.getCodePoint(decoded));
@@ -274,7 +292,19 @@ public final class WordTokenizer {
         tokenizeWords(replacement, 0, fieldHash, terms, Integer.MAX_VALUE);
         return position;
       }
-      if (characterClass == 0 || ((characterClass & IS_NON_STARTER) != 0 && end == start)) {
+      if (characterClass == 0) {
+        int separator = DecimalNumbers.normalizeSeparator(JsonStrings.getCodePoint(decoded));
+        if (separator == 0) {
+          break;
+        }
+        if (!DecimalNumbers.continuesNumber(
+            output, start, end - start, JsonStrings.getCodePoint(decoded), json, position)) {
+          position = DecimalNumbers.skipPoints(json, position);
+          break;
+        }
+        characterClass = separator;
+        hasSeparator = true;
+      } else if ((characterClass & IS_NON_STARTER) != 0 && end == start) {
         break;
       }
       end =
@@ -289,7 +319,11 @@ public final class WordTokenizer {
       if ((wordFlags & NEEDS_NORMALIZATION) != 0) {
         end = writeNormalizedWord(decodeWord(json, offset, wordEnd), output, start);
       }
-      terms.addWord(end - start, fieldHash);
+      if (hasSeparator) {
+        DecimalNumbers.addWords(terms, end - start, fieldHash);
+      } else {
+        terms.addWord(end - start, fieldHash);
+      }
     }
     return position;
   }
@@ -359,7 +393,11 @@ public final class WordTokenizer {
     StringBuilder folded = new StringBuilder();
     NfcTrees.normalizeText(word)
         .codePoints()
-        .forEach(next -> folded.appendCodePoint(getCharacterClass(next) & CODE_POINT_MASK));
+        .map(
+            next ->
+                (getCharacterClass(next) & CODE_POINT_MASK)
+                    | DecimalNumbers.normalizeSeparator(next))
+        .forEach(folded::appendCodePoint);
     byte[] normalized =
         NfcTrees.normalizeText(folded.toString().replace(Character.toString(SHARP_S), "ss"))
             .getBytes(StandardCharsets.UTF_8);

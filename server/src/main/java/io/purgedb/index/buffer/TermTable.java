@@ -236,13 +236,14 @@ final class TermTable {
 
   /** Passes the id of each term that {@code query} matches to {@code visitor}. */
   void visitMatches(TermQuery query, IntConsumer visitor) {
-    if (!query.isExact() || (!query.hasField && fieldHashes.size() > endId / TERMS_PER_LOOKUP)) {
+    if (!query.isExact() || fieldHashes.size() > endId / TERMS_PER_LOOKUP) {
       scanTerms(query, visitor);
-    } else if (query.hasField) {
-      visitInField(query, query.fieldHash, visitor);
     } else {
       for (LongIterator fields = fieldHashes.iterator(); fields.hasNext(); ) {
-        visitInField(query, fields.nextLong(), visitor);
+        long fieldHash = fields.nextLong();
+        if (query.matchesField(fieldHash)) {
+          visitInField(query, fieldHash, visitor);
+        }
       }
     }
   }
@@ -275,7 +276,7 @@ final class TermTable {
           isLongWord(second)
               ? Bytes.getLong(longWords.bytes, (int) ~second)
               : keys[KEY_LENGTH * id];
-      if ((first & mask) == prefix && (!query.hasField || query.fieldHash == getFieldHash(id))) {
+      if ((first & mask) == prefix && query.matchesField(getFieldHash(id))) {
         term.size = 0;
         appendTerm(id, term);
         if (matcher.matchesTerm(term.bytes, 0, term.size)) {

@@ -68,6 +68,11 @@ final class ClauseMatches {
       return NONE;
     }
     TermQuery lastWord = words.getLast();
+    if (lastWord.phraseEditCount > 0) {
+      DocumentSet similar =
+          searchScope.restrictSet(FuzzyPhrase.findDocuments(words, reader, scope));
+      return new ClauseMatches(similar.getSize(), similar, similar, List.of());
+    }
     Long2ObjectMap<List<TermPostings>> leadingPostings = new Long2ObjectOpenHashMap<>(0);
     for (int index = 0; index < words.size() - 1; index++) {
       Long2ObjectMap<List<TermPostings>> extended = new Long2ObjectOpenHashMap<>(2);

@@ -59,7 +59,7 @@ public record SearchRequest(
   boolean mayTakeLong() {
     List<TermQuery> words = query.listWords();
     for (TermQuery word : words) {
-      if (!word.isExact()) {
+      if (!word.isExact() || word.phraseEditCount > 0) {
         return true;
       }
     }

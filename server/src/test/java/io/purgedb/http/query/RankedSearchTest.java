@@ -198,7 +198,7 @@ class RankedSearchTest {
 
     JsonNode page =
         searchIndex(
-            "zoe OR mull* OR \"chest pain\" OR 糖尿病 NOT four",
+            "zoe OR mull* OR \"chest pain\" OR (糖尿病 NOT four)",
             "highlight_fields",
             "[\"name\",\"note\",\"zh\",\"other\"]",
             "highlight_number",
@@ -234,6 +234,7 @@ class RankedSearchTest {
             List.of("zoe", "counts", "age", "type `string`"),
             List.of("zoe", "ranges", "{\"born\":[{\"label\":\"a\"}]}", "type `double`"),
             List.of("zoe", "ranges", "{\"age\":[{\"label\":\"a\",\"min\":\"1\"}]}", "`min`"),
+            List.of("zoe", "ranges", "{\"age\":[{\"label\":\"a\",\"from\":1}]}", "`from`"),
             List.of("zoe", "top_n", "0", "`top_n`"),
             List.of("zoe", "bookmark", bookmark, "another `q`"))) {
       Reply reply = sendSearch(example.get(0), example.get(1), example.get(2));
@@ -244,6 +245,7 @@ class RankedSearchTest {
         List.of(
             DESIGN.replace("double", "int"),
             DESIGN.replace("simple_", ""),
+            DESIGN.replace("default_analyzer", "analyzer"),
             DESIGN.replace("born", "a..b"))) {
       Edit edit =
           new Edit.Update("_design/bad".getBytes(UTF_8), null, QueryCluster.createContent(design));

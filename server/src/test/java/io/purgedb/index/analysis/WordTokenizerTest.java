@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WordTokenizerTest {
   private static final int[] CODE_POINTS =
-      "abcxyzAZ09   .@[`{_\"\\äÄßжЖµİ×\u0301漢ア😀".codePoints().toArray();
+      "abcxyzAZ09   .,@[`{_\"\\äÄßжЖµİ×\u0301漢ア😀".codePoints().toArray();
 
   /** An escaped character always takes the general path. */
   @Test
@@ -132,6 +132,29 @@ class WordTokenizerTest {
     assertThat(tokenizeText(query)).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          0.5 mg, 1,5 mg and 2.5mg.    | 0.5 mg 1,5 mg and 2.5mg
+          1,000.5 IU (.25 mg)          | 1,000.5 iu 0.25 mg
+          0·5 ０．５ ٠٫٥ 0.5㎎            | 0.5 0.5 ٠.٥ 0.5mg
+          E11.9, J45.909,I10           | e11 .9 j45 .909 i10
+          2x0,5 mg                     | 2x0 ,5 mg
+          Day 2. 5 mg, 3, 4 ,5         | day 2 5 mg 3 4 5
+          stop.5 mg wait...5 1..2      | stop 5 mg wait 5 1 2
+          2001-03-04 120/80 2.5-5      | 2001 03 04 120 80 2.5 5
+          血糖7，2型                    | 血 糖 7 2 型
+          """)
+  void pointOrCommaBetweenDigitsStaysInAWord(String text, String expected) {
+    for (String padding : List.of("", " ".repeat(80))) {
+      assertThat(tokenizeText(text + padding))
+          .map(term -> term.substring(0, term.indexOf(0)))
+          .containsExactly(expected.split(" "));
+    }
+  }
+
   private static List<String> tokenizeText(String text) {
     return listWords(new String(JsonStrings.encodeContent(text), UTF_8), 100);
   }
@@ -142,11 +165,16 @@ class WordTokenizerTest {
     for (int offset = 0; json[offset] != '"'; ) {
       TermList terms = new TermList();
       offset = WordTokenizer.tokenizeWords(json, offset, 7, terms, termLimit);
-      // Both words of a fraction are appended together.
+      // Both words of a fraction, or of a code, are appended together.
       boolean endsWithFraction =
           offset >= 2 && "¼½¾".contains(new String(json, offset - 2, 2, UTF_8));
-      assertThat(terms.count - (endsWithFraction ? 1 : 0)).isLessThanOrEqualTo(termLimit);
       terms.expandWords();
+      boolean endsWithCode =
+          terms.count > 0
+              && terms.content.bytes[terms.getOffset(terms.count - 1)] < '0'
+              && terms.content.bytes[terms.getOffset(terms.count - 1)] > 0;
+      assertThat(terms.count - (endsWithFraction || endsWithCode ? 1 : 0))
+          .isLessThanOrEqualTo(termLimit);
       for (int index = 0; index < terms.count; index++) {
         words.add(
             new String(terms.content.bytes, terms.getOffset(index), terms.getLength(index), UTF_8));
