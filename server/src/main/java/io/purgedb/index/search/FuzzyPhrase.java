@@ -103,7 +103,9 @@ final class FuzzyPhrase {
             count > 0 && isLetter(index) ? scope : uniteVariants(variants, index, count, scope);
         for (int total = count; total <= maxEditCount; total++) {
           documentsByEditCount[total] =
-              documentsByEditCount[total].unionWith(previous[total - count].intersectWith(found));
+              DocumentSet.uniteAll(
+                  List.of(
+                      documentsByEditCount[total], previous[total - count].intersectWith(found)));
         }
       }
     }
