@@ -49,9 +49,12 @@ public final class FeatureLevelService {
   private final FileSystem fileSystem;
   private final Path directory;
 
-  private volatile int storedLevel = FeatureLevels.FIRST_LEVEL;
+  private volatile int storedLevel = FeatureLevels.SUPPORTED.min();
 
-  /** Blocks, and throws if this build cannot run at the level of {@code directory}. */
+  /**
+   * Blocks, and throws if {@code directory} has the level of a later release. One that {@link
+   * FeatureLevelMigration#isNeeded needs a migration} is first closed to the releases of its level.
+   */
   FeatureLevelService(
       EventLoop loop, Rpc rpc, MetadataService metadata, FileSystem fileSystem, Path directory)
       throws IOException {
@@ -70,6 +73,9 @@ public final class FeatureLevelService {
       throw new IOException(
           "%s has feature level %d, but this release supports %s"
               .formatted(directory, getLocalLevels().min(), FeatureLevels.SUPPORTED));
+    }
+    if (FeatureLevelMigration.isNeeded(metadata.getCurrent())) {
+      createLevelFile(FeatureLevels.SUPPORTED.min());
     }
     rpc.register(PREPARE, level -> storeLevel(level.intValue()).thenApply(_ -> getLocalLevels()));
   }
@@ -106,11 +112,14 @@ public final class FeatureLevelService {
     ClusterMetadata state = metadata.getCurrent();
     return state.getFeatureLevel() >= level
         ? completedFuture(state)
-        : metadata.submit(
-            new MetadataCommand.SetClusterProperty(
-                FEATURE_LEVEL_PROPERTY,
-                state.properties().get(FEATURE_LEVEL_PROPERTY),
-                Integer.toString(level)));
+        : metadata.submit(createLevelChange(state, level));
+  }
+
+  static MetadataCommand createLevelChange(ClusterMetadata state, int level) {
+    return new MetadataCommand.SetClusterProperty(
+        FEATURE_LEVEL_PROPERTY,
+        state.properties().get(FEATURE_LEVEL_PROPERTY),
+        Integer.toString(level));
   }
 
   /** Other members may have stored {@code level} by now, so a failure is no definite refusal. */
@@ -160,11 +169,15 @@ public final class FeatureLevelService {
     }
     return loop.offload(
             () -> {
-              fileSystem.open(directory.resolve(FILE_PREFIX + level)).close();
-              fileSystem.syncDirectory(directory);
+              createLevelFile(level);
               return level;
             })
         .thenAccept(this::recordLevel);
+  }
+
+  private void createLevelFile(int level) throws IOException {
+    fileSystem.open(directory.resolve(FILE_PREFIX + level)).close();
+    fileSystem.syncDirectory(directory);
   }
 
   private synchronized void recordLevel(int level) {

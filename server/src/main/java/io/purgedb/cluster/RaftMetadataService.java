@@ -60,6 +60,7 @@ public final class RaftMetadataService implements MetadataService {
   private final Revocations revocations = new Revocations();
   private final FenceTimers fenceTimers;
   private final FeatureLevelService featureLevels;
+  private final FeatureLevelMigration levelMigration;
   private final VoterHost voterHost;
   private final VoterReplacement voterReplacement;
   private final SingleFlight<String, ClusterMetadata> readAttempts = new SingleFlight<>();
@@ -120,6 +121,7 @@ public final class RaftMetadataService implements MetadataService {
     lostDisks = new LostDisks(loop, fileSystem, directory, localNodeId);
     cache = new MetadataCache(loop, fileSystem, directory, localNodeId, nodes, lostDisks);
     featureLevels = new FeatureLevelService(loop, rpc, this, fileSystem, directory);
+    levelMigration = new FeatureLevelMigration(cache, this::propose);
     divergedNodes = new DivergedNodes(loop, fileSystem, directory, cache, lostDisks, localNodeId);
     MachineToken machineToken = new MachineToken(fileSystem.openMarker(directory), secureRandom);
     distributor =
@@ -428,6 +430,7 @@ public final class RaftMetadataService implements MetadataService {
               }
               return cache.advanceTo(latest);
             })
+        .thenCompose(levelMigration::migrateState)
         .thenApply(
             state -> {
               cache.markValidated(startNanos);

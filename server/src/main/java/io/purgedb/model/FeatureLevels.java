@@ -6,7 +6,7 @@ package io.purgedb.model;
  * cluster's level is raised.
  */
 public record FeatureLevels(int min, int max) {
-  /** The level of a cluster that was never raised: that of release 0.5.0. */
+  /** The level of the releases up to 0.5.0, at which their Raft logs are replayed. */
   public static final int FIRST_LEVEL = 5;
 
   /** The level of release 0.6.0. */
@@ -16,7 +16,7 @@ public record FeatureLevels(int min, int max) {
   public static final int LEVEL_7 = 7;
 
   /** The levels at which this build can run. A new cluster starts at the highest. */
-  public static final FeatureLevels SUPPORTED = new FeatureLevels(FIRST_LEVEL, LEVEL_7);
+  public static final FeatureLevels SUPPORTED = new FeatureLevels(LEVEL_6, LEVEL_7);
 
   public boolean containsLevel(int level) {
     return min <= level && level <= max;

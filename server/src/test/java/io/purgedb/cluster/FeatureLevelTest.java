@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.model.FeatureLevels;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class FeatureLevelTest {
   private final SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(3);
@@ -12,24 +16,44 @@ final class FeatureLevelTest {
   @Test
   void startsNewClusterAtHighestLevel() {
     assertThat(group.readLatest(0).getFeatureLevel()).isEqualTo(FeatureLevels.LEVEL_7);
-    assertThat(getService(0).getLocalLevels().containsLevel(FeatureLevels.FIRST_LEVEL)).isFalse();
+    assertThat(getService(0).getLocalLevels().containsLevel(FeatureLevels.LEVEL_6)).isFalse();
   }
 
   @Test
   void keepsFormerLevelAcrossRestartsUntilItIsRaised() {
-    group.submit(
-        0, FeatureLevelCommands.createLevelChange(group.readLatest(0), FeatureLevels.FIRST_LEVEL));
-    for (int nodeId = 0; nodeId < 3; nodeId++) {
-      group.losePower(nodeId);
-    }
-    group.startAllNodes();
+    restartAtLevel(FeatureLevels.LEVEL_6, 3);
 
-    assertThat(group.readLatest(1).hasFeatureLevel(FeatureLevels.LEVEL_6)).isFalse();
+    assertThat(group.readLatest(1).getFeatureLevel()).isEqualTo(FeatureLevels.LEVEL_6);
     assertThat(getService(1).getLocalLevels()).isEqualTo(FeatureLevels.SUPPORTED);
 
     group.scheduler.await(getService(1).raiseLevel());
 
-    assertThat(group.readLatest(2).hasFeatureLevel(FeatureLevels.LEVEL_7)).isTrue();
+    assertThat(group.readLatest(2).getFeatureLevel()).isEqualTo(FeatureLevels.LEVEL_7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void quorumRaisesAnUnsupportedLevelBeforeItsFirstRead(int startedNodeCount) {
+    restartAtLevel(FeatureLevels.FIRST_LEVEL, startedNodeCount);
+    assertThat(group.services[0].getCurrent().getFeatureLevel())
+        .isEqualTo(FeatureLevels.FIRST_LEVEL);
+    assertThat(getService(0).getLocalLevels()).isEqualTo(FeatureLevels.SUPPORTED);
+
+    List<CompletableFuture<ClusterMetadata>> reads =
+        IntStream.range(0, startedNodeCount)
+            .mapToObj(id -> group.services[id].readLatest())
+            .toList();
+
+    assertThat(reads)
+        .extracting(read -> group.scheduler.await(read).getFeatureLevel())
+        .containsOnly(FeatureLevels.LEVEL_6);
+  }
+
+  private void restartAtLevel(int level, int startedNodeCount) {
+    group.submit(0, FeatureLevelCommands.createLevelChange(group.readLatest(0), level));
+    // After a power loss, the voters need each other to rule out a rollback.
+    IntStream.range(0, 3).forEach(startedNodeCount == 3 ? group::losePower : group::killNode);
+    IntStream.range(0, startedNodeCount).forEach(group::startNode);
   }
 
   @Test

@@ -110,6 +110,9 @@ final class FormatCompatibilityTest {
       SampleData sample = new SampleData(cluster.startNodes());
       sample.checkAll();
       sample.checkEdits();
+      assertThat(target.resolve("node0/data/metadata/feature-level-6").toFile().exists())
+          .as("whether the directory is closed to release 0.5.0 by its migration")
+          .isEqualTo(archive.getFileName().toString().compareTo("0.6.0") < 0);
       if (!isFirstRelease) {
         sample.checkSecondRelease(
             Stream.of("0.2.0.zip", "0.3.0.zip", "0.4.0.zip").anyMatch(archive::endsWith));

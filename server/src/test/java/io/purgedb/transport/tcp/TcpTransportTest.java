@@ -231,14 +231,14 @@ class TcpTransportTest {
     TestNode server = startNode(0);
     TestNode earlier = startNode(1);
     TestNode current = startNode(2);
-    earlier.transport.getClusterFence().setFeatureLevels(() -> new FeatureLevels(5, 5));
+    earlier.transport.getClusterFence().setFeatureLevels(() -> new FeatureLevels(6, 6));
     for (TestNode client : List.of(earlier, current)) {
       client.addPeer(server);
       client.send(0, 0, new byte[1]);
       server.messages.take();
     }
 
-    server.transport.getClusterFence().setFeatureLevels(() -> new FeatureLevels(6, 6));
+    server.transport.getClusterFence().setFeatureLevels(() -> new FeatureLevels(7, 7));
     server.transport.getClusterFence().closeOutdatedSockets();
 
     assertThat(earlier.disconnects.poll(30, TimeUnit.SECONDS)).isZero();
@@ -336,7 +336,8 @@ class TcpTransportTest {
 
   @Test
   void refusesTheHandshakeOfRelease010() {
-    HandshakeMessage local = new HandshakeMessage(FeatureLevels.FIRST_LEVEL, 0, 0, 0, new byte[16]);
+    HandshakeMessage local =
+        new HandshakeMessage(FeatureLevels.SUPPORTED.min(), 0, 0, 0, new byte[16]);
     assertThatThrownBy(
             () -> local.checkCompatibility(new HandshakeMessage(1, 1, 0, 0, new byte[16])))
         .hasMessageContaining("protocol version is 1");

@@ -36,7 +36,7 @@ final class NextReleaseBuild {
       List.of(
           new Patch(
               "model/FeatureLevels",
-              "new FeatureLevels(FIRST_LEVEL, LEVEL_7);",
+              "new FeatureLevels(LEVEL_6, LEVEL_7);",
               """
               new FeatureLevels(7, 8);
               public static volatile boolean isRaised;

@@ -67,7 +67,7 @@ final class RollingUpgradeScenario extends LatencyScenario {
           node.waitUntilListeningOrExited();
           assertThat(node.isRunning()).as("the former release runs").isFalse();
           assertThat(node.readLog())
-              .contains("has feature level 7, but this release supports 5 to 6");
+              .contains("has feature level 8, but this release supports 6 to 7");
           node.startProcess(nextRelease);
         });
 
