@@ -48,10 +48,10 @@ final class DeclareLostCommand extends AdminCommand<LossResult> {
     if (!isConfirmed) {
       throw new ConfigException("--confirm must be true");
     }
-    // A node of 0.5.0 refuses the parameter confirm_stopped.
+
     String path =
-        "/_cluster/declare_lost?node=%d&accept_loss=%s%s"
-            .formatted(nodeId, acceptsLoss, areLostNodesStopped ? "&confirm_stopped=true" : "");
+        "/_cluster/declare_lost?node=%d&accept_loss=%s&confirm_stopped=%s"
+            .formatted(nodeId, acceptsLoss, areLostNodesStopped);
     // Status 409 means that the node has returned, which must end the wait.
     return FenceRetries.callUntilFenced(() -> client.sendJson("POST", path, Map.of()), Set.of(503));
   }

@@ -1,6 +1,5 @@
 package io.purgedb.cluster;
 
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.Futures;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +41,9 @@ public final class AcceptedLosses {
     }
   }
 
-  /** Call it before the databases {@code names} serve again. Does nothing below feature level 6. */
+  /** Call it before the databases {@code names} serve again. */
   public static CompletableFuture<Void> recordLosses(MetadataService metadata, List<String> names) {
-    if (names.isEmpty() || !metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+    if (names.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     return metadata

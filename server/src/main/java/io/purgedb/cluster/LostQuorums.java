@@ -1,7 +1,6 @@
 package io.purgedb.cluster;
 
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +19,7 @@ import java.util.stream.Collectors;
 /**
  * Records the databases of which two holders of a shard were removed or declared as lost. If those
  * still run, they renew each other's lease and miss every revocation, so none succeeds until {@link
- * FenceTimers} or the operator ends the record. Needs feature level 6.
+ * FenceTimers} or the operator ends the record.
  */
 public final class LostQuorums {
   /** The lost holders of a shard. */
@@ -92,8 +91,7 @@ public final class LostQuorums {
       MetadataService metadata, int nodeId) {
     Set<Integer> fencedIds = metadata.listFencedNodeIds();
     ClusterMetadata state = metadata.getCurrent();
-    if (!state.hasFeatureLevel(FeatureLevels.LEVEL_6)
-        || (fencedIds.contains(nodeId) && !PendingLosses.listNodeIds(state).contains(nodeId))) {
+    if (fencedIds.contains(nodeId) && !PendingLosses.listNodeIds(state).contains(nodeId)) {
       return Map.of();
     }
     // The state shows whether a committed declaration is unconfirmed.

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
  * they still run, they acknowledge changes until then, which only their disks hold.
  *
  * <p>Such a node is {@code LEAVING} and fenced, and no copy skips it. If it reaches a member, it
- * withdraws its pending loss, and hands over its copies. Needs feature level 6.
+ * withdraws its pending loss, and hands over its copies.
  */
 public final class PendingLosses {
   /**
@@ -52,14 +52,10 @@ public final class PendingLosses {
         .commitDeclarations()
         .thenCompose(_ -> metadata.readLatest())
         .thenCompose(
-            state -> {
-              if (!state.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
-                return metadata.submit(command);
-              }
-              return countQuorums(state, command) > 0
-                  ? addRecords(metadata, state, command)
-                  : removeUnlessQuorum(metadata, command);
-            });
+            state ->
+                countQuorums(state, command) > 0
+                    ? addRecords(metadata, state, command)
+                    : removeUnlessQuorum(metadata, command));
   }
 
   /** A concurrent loss of another holder can make the nodes a quorum before the commit. */

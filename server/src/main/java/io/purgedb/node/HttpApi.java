@@ -55,7 +55,6 @@ import io.purgedb.http.topology.SettingsRoutes;
 import io.purgedb.http.topology.TopologyRoutes;
 import io.purgedb.metrics.MachineMetrics;
 import io.purgedb.metrics.MetricsRoute;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.pipeline.EditPipeline;
 import io.purgedb.replication.Replication;
 import io.purgedb.runtime.linux.BootClock;
@@ -119,13 +118,12 @@ final class HttpApi {
             accessRecorder::recordOrderMatches);
     DeviceRegistry devices = new DeviceRegistry(queries, pipeline);
     FanOut fanOut = new FanOut(workers.stream().map(Worker::getQueryWorker).toList());
-    new DeviceRoutes(
-            devices, queries, new RuleMatchReader(fanOut, metadata), pipeline.getDocuments())
+    new DeviceRoutes(devices, queries, new RuleMatchReader(fanOut), pipeline.getDocuments())
         .addTo(routes);
     new ErasureRoutes(
             erasures,
             new ReceiptExporter(devices, config.cluster().secret(), loops.getFirst()),
-            new RepeatedWriteDetector(fanOut, metadata, loops.getFirst()))
+            new RepeatedWriteDetector(fanOut, loops.getFirst()))
         .addTo(routes);
     new LegalHoldRoutes(new LegalHoldService(loops.getFirst(), metadata, erasures)).addTo(routes);
     new ComplianceRoutes(metadata).addTo(routes);
@@ -207,8 +205,7 @@ final class HttpApi {
             config.cluster().secret(),
             security.httpTls().hasFiles(),
             !security.corsOrigins().isEmpty(),
-            InstantSource.system(),
-            () -> metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)),
+            InstantSource.system()),
         new HashQueue());
   }
 

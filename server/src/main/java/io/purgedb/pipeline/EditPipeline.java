@@ -59,7 +59,7 @@ public final class EditPipeline {
             new LocalDocumentWriter(loop::getNanos),
             new EditWindow(),
             queries.getBulkThrottle(),
-            new ScriptCompiler(queries.getScripts(), queries.getMetadata()),
+            new ScriptCompiler(queries.getScripts()),
             queries.getIndexSynchronizer(),
             new UserWriter(PasswordHash.DEFAULT_ITERATION_COUNT, afterUserLease),
             new DocumentValidator(loop, queries.getScripts(), documents),

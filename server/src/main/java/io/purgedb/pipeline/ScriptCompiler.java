@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
-import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.design.DesignDocuments;
 import io.purgedb.coordinator.design.DesignScripts;
 import io.purgedb.coordinator.document.EditChain;
@@ -16,7 +15,6 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.script.Script;
 import io.purgedb.script.ScriptQueue;
 import io.purgedb.script.ScriptResult;
@@ -28,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
  * Refuses a design document with a function that does not compile. A replicated one is refused only
  * for its validation, which would fail every write.
  */
-record ScriptCompiler(ScriptQueue scripts, MetadataService metadata) implements EditStage {
+record ScriptCompiler(ScriptQueue scripts) implements EditStage {
   @Override
   public boolean appliesTo(EditContext context, Edit edit) {
     return Document.isDesignId(edit.id()) && DesignDocuments.findContent(edit) != null;
@@ -43,11 +41,9 @@ record ScriptCompiler(ScriptQueue scripts, MetadataService metadata) implements 
         DesignDocuments.getDefinitions(new String(edit.id(), UTF_8), content)) {
       List<Script> functions = List.of();
       if (definition.type() == IndexDefinition.Type.SCRIPT_VALIDATION) {
-        checks = checks.thenRun(() -> checkFeatureLevel(definition, edit));
         functions =
             List.of(DesignScripts.createValidation(database.id(), definition, content.body()));
       } else if (edit instanceof Edit.Update) {
-        checks = checks.thenRun(() -> checkReducer(definition, edit));
         functions = DesignScripts.listViewScripts(database.id(), definition);
       }
       for (Script script : functions) {
@@ -58,29 +54,6 @@ record ScriptCompiler(ScriptQueue scripts, MetadataService metadata) implements 
       }
     }
     return checks.thenCompose(_ -> next.edit(database, edit));
-  }
-
-  /** A node of release 0.5.0 would remove a validation whose modules are not in the metadata. */
-  private void checkFeatureLevel(IndexDefinition validation, Edit edit) {
-    if (DesignScripts.needsDesignDocument(validation)
-        && !metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)) {
-      throw createRefusal(
-          edit,
-          "invalid_design_doc",
-          "`validate_doc_update` and its modules are too large below feature level 6.");
-    }
-  }
-
-  /** A node of release 0.5.0 does not recognize a built-in reducer that other text follows. */
-  private void checkReducer(IndexDefinition definition, Edit edit) {
-    if (DesignScripts.hasReducerSuffix(definition)
-        && !metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)) {
-      throw createRefusal(
-          edit,
-          "invalid_design_doc",
-          "The view `%s` has text after its built-in reducer, which needs feature level 6."
-              .formatted(definition.name()));
-    }
   }
 
   private static DatabaseException createRefusal(Edit edit, String error, String reason) {

@@ -6,7 +6,6 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.chunk.ChunkClient;
 import io.purgedb.replication.chunk.ChunkMaintenance;
@@ -133,19 +132,14 @@ public final class Replication implements ChangeCursors {
     this.startNanos = loop.getNanos();
     this.store = store;
     this.metadataService = metadataService;
-    context =
-        new QuorumContext(
-            loop,
-            rpc,
-            new RetryPolicy(loop, config, this::isShardDropped),
-            () -> metadataService.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6));
+    context = new QuorumContext(loop, rpc, new RetryPolicy(loop, config, this::isShardDropped));
     copies = new LocalCopies(loop, rpc, store, workerIndex, workerCount);
     reader = new DocumentReader(context, copies);
     ContentStamps stamps = new ContentStamps(loop, store);
     StampNegotiation stampNegotiation = new StampNegotiation(rpc, stamps);
     writer = new CopyWriter(store, context, stampNegotiation);
     stampNegotiation.registerMethods(copies, writer);
-    chunkClient = new ChunkClient(context, context::hasLevel6);
+    chunkClient = new ChunkClient(context);
     editGate = new EditGate(loop);
     this.purgeQueue = new PurgeQueue(loop, this::startAdmission);
     restoreProtocol = new RestoreProtocol(context, store, copies, writer, editGate);

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param outlastsRelease whether each target refuses writes until its purge, even if the rule is
  *     RELEASED. The purge covers every revision that the target has by then
  * @param missingIdHashes the targets whose held revision a restored database has lacked; see {@link
- *     MissingTargetRules}. It needs feature level 6
+ *     MissingTargetRules}
  */
 public record DeferredTargets(
     List<DocumentKey> keys, boolean outlastsRelease, Set<Long> missingIdHashes) {

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /**
  * The stored form of a {@code leaves_only} selector, whose equalities could name a purged id. It is
  * an exact selector for a revision that has its {@link JsonHasher#hashRevision hashed tree} as the
- * further member {@link #HASHED_MEMBER}. It needs feature level 6.
+ * further member {@link #HASHED_MEMBER}.
  */
 public final class PartlyHashedSelectors {
   /** No document has this member, because its name starts with an underscore. */

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the orders of each shard that have erased their selector. Needs feature level 6. */
+/** Counts the orders of each shard that have erased their selector. */
 public final class ErasedSelectorEvaluator
     implements ShardEvaluator<Boolean, List<ErasedSelectorEvaluator.ShardCount>> {
   /** The result for one shard. {@code orderCount} never decreases. */

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Returns the updates that an order has refused on the answering copies. Needs feature level 6. */
+/** Returns the updates that an order has refused on the answering copies. */
 public final class RefusedWritesEvaluator
     implements ShardEvaluator<RuleId, List<RefusedWritesEvaluator.CopyCount>> {
   /** The refusals of one write on the copy {@code copyIndex} of its shard. */

@@ -31,8 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tests the leaves of a device against the erasure orders of a copy. An order leaves no cover for
- * the superseded revisions that it erases, so only their content identifies them. Needs feature
- * level 6.
+ * the superseded revisions that it erases, so only their content identifies them.
  */
 public final class RuleMatchEvaluator
     implements ShardEvaluator<List<RuleMatchEvaluator.Probe>, List<RuleMatchEvaluator.Match>> {

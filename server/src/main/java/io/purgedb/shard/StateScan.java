@@ -49,9 +49,9 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     ERASURE_RECORDS,
     /** The {@link RuleRecords}. */
     RULES,
-    /** The registered devices. Needs feature level 6. */
+    /** The registered devices. */
     DEVICES,
-    /** The {@link DiscardedHistory#markLeaves} of selectable documents. Needs feature level 6. */
+    /** The {@link DiscardedHistory#markLeaves} of selectable documents. */
     LEAF_MARKERS;
 
     private boolean hasSavedDocuments() {

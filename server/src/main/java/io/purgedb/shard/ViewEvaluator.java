@@ -29,7 +29,10 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
 
   private static final int MAY_BLOCK_READS = 1;
   private static final int DEFERS_LARGE_VALUES = 2;
+
+  /** Always set. Without it, a node of release 0.6.0 fails the request for one group. */
   private static final int ACCEPTS_SUM_ERRORS = 4;
+
   private static final int HAS_RESUMED_ROWS = 8;
 
   private final IndexManager indexes;
@@ -104,7 +107,7 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
     buffer.writeByte(
         (request.mayBlockReads() ? MAY_BLOCK_READS : 0)
             | (request.defersLargeValues() ? DEFERS_LARGE_VALUES : 0)
-            | (request.acceptsSumErrors() ? ACCEPTS_SUM_ERRORS : 0)
+            | ACCEPTS_SUM_ERRORS
             | (request.resumedRowCount() > 0 ? HAS_RESUMED_ROWS : 0));
     if (request.resumedRowCount() > 0) {
       Encoding.writeVarLong(buffer, request.resumedRowCount());
@@ -123,7 +126,6 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
         buffer.readInt(),
         (buffer.getByte(buffer.readerIndex()) & MAY_BLOCK_READS) != 0,
         (buffer.getByte(buffer.readerIndex()) & DEFERS_LARGE_VALUES) != 0,
-        (buffer.getByte(buffer.readerIndex()) & ACCEPTS_SUM_ERRORS) != 0,
         (buffer.readByte() & HAS_RESUMED_ROWS) != 0 ? Encoding.readVarInt(buffer) : 0);
   }
 

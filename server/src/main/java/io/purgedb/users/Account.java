@@ -1,9 +1,7 @@
 package io.purgedb.users;
 
-import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DatabaseProperty;
-import io.purgedb.model.FeatureLevels;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +35,11 @@ public record Account(
    * A restored database may have the id of its original, so its random value counts too. So does
    * its last promotion, because a standby learns of no logout for the cookies of its own cluster.
    */
-  public Account withDatabase(ClusterMetadata cluster, DatabaseInfo database) {
+  public Account withDatabase(DatabaseInfo database) {
     long instance = (database.id() << Integer.SIZE) + database.lifecycle().instanceId().hashCode();
     String promotion =
         database.properties().get(DatabaseProperty.PROMOTION_VERSION.getPropertyName());
-    if (promotion != null && cluster.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+    if (promotion != null) {
       instance += Long.parseLong(promotion);
     }
     return new Account(

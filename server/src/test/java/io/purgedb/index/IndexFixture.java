@@ -229,7 +229,6 @@ final class IndexFixture {
             1 << 20,
             false,
             false,
-            false,
             0);
     return manager
         .getQueries()

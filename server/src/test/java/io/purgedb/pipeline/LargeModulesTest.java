@@ -3,8 +3,6 @@ package io.purgedb.pipeline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.cluster.FeatureLevelCommands;
-import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.document.EditCaller;
 import io.purgedb.coordinator.query.QueryCluster;
 import io.purgedb.model.Edit;
@@ -34,19 +32,6 @@ class LargeModulesTest {
           .isEqualTo(message + " 110000 _design/rules");
       cluster.await(startWrite(1, message, null, "{\"type\":1}"));
     }
-  }
-
-  @Test
-  void isRefusedWhileANodeMayRunTheEarlierRelease() {
-    MetadataService metadata = cluster.getQueries(0).getMetadata();
-    cluster.await(
-        metadata.submit(FeatureLevelCommands.createLevelChange(metadata.getCurrent(), 5)));
-
-    assertThat(
-            cluster
-                .awaitFailure(startWrite(0, "_design/rules", null, createDesign("first")))
-                .getError())
-        .isEqualTo("invalid_design_doc");
   }
 
   private static String createDesign(String message) {

@@ -10,7 +10,6 @@ import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.PendingLosses;
 import io.purgedb.cluster.ServerUuid;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Routing;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
@@ -214,7 +213,6 @@ public final class AdminService {
                                       _ -> sendDeclaration(lostNodeId, reachableIds, losses));
                       // A silent holder may be the subject of a concurrent declaration or removal.
                       return !areLostNodesStopped
-                              && metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
                               && losses.stream().anyMatch(loss -> !loss.unknownNodes().isEmpty())
                           ? DeclarationLock.runExclusively(
                               workers.getFirst(),
@@ -288,9 +286,7 @@ public final class AdminService {
   public CompletableFuture<ClusterMetadata> changeNodes(ChangeNodes command) {
     Supplier<CompletableFuture<ClusterMetadata>> change =
         () -> PendingLosses.changeNodes(metadata, command);
-    return command.isLost()
-            && !command.removedNodeIds().isEmpty()
-            && metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
+    return command.isLost() && !command.removedNodeIds().isEmpty()
         ? DeclarationLock.runRemoval(
             workers.getFirst(),
             listNodesExcept(null).stream().sorted().toList(),

@@ -68,7 +68,7 @@ public final class AdminWorker {
                           parts.stream().mapToInt(Release::copyCount).sum(),
                           parts.stream().anyMatch(Release::isVoterReleased))));
 
-  /** Needs feature level 6. Answers whether the callee's voter stopped waiting for the node. */
+  /** Answers whether the callee's voter stopped waiting for the node. */
   static final Method<Integer, Boolean> RELEASE_VOTER =
       AdminJson.createMethod(MethodId.RELEASE_VOTER, Integer.class, Boolean.class)
           .withRouting(WorkerRouting.toAnyWorker());

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 /**
  * Serializes declarations and removals of lost nodes without the metadata group, so that the second
  * of two holders sees the first. The callers use the first worker of the reachable node with the
- * lowest id. Needs feature level 6.
+ * lowest id.
  */
 final class DeclarationLock {
   /**

@@ -3,14 +3,13 @@ package io.purgedb.coordinator.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.shard.StateScan;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Carries the registered devices to the successor of a database, because they still hold its
- * records, and receipts count them. Below feature level 6 it finds none.
+ * records, and receipts count them.
  */
 record DeviceTransfer(BackupContext context) {
   CompletableFuture<Boolean> hasDevices(List<StateReader.Source> sources) {
@@ -33,8 +32,6 @@ record DeviceTransfer(BackupContext context) {
 
   private CompletableFuture<Boolean> scanDevices(
       List<StateReader.Source> sources, StateReader.PageVisitor visitor) {
-    return context.metadata().getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
-        ? context.reader().scanSources(sources, StateScan.Scope.DEVICES, visitor)
-        : completedFuture(true);
+    return context.reader().scanSources(sources, StateScan.Scope.DEVICES, visitor);
   }
 }

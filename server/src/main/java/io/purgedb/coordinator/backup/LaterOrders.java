@@ -12,7 +12,6 @@ import io.purgedb.coordinator.erasure.RestoredOrders.ErasedSelector;
 import io.purgedb.coordinator.erasure.RestoredOrders.Repetition;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
@@ -94,14 +93,13 @@ public record LaterOrders(BackupContext context, DatabaseInfo staging, Instant b
 
   /**
    * Stores one of the {@link RestoreRepetitions} of each order that needs it, and returns the new
-   * ids by the released ones. It stores none below feature level 6.
+   * ids by the released ones.
    *
    * @param idsWithHistory the orders whose discarded history the client has uploaded
    */
   public CompletableFuture<Map<String, String>> repeatOrders(Set<String> idsWithHistory) {
     Map<String, String> newIdsByReleasedId = new TreeMap<>();
-    boolean hasLevel6 = context.metadata().getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6);
-    return readRules(hasLevel6 ? StateReader.listShards(staging) : List.of())
+    return readRules(StateReader.listShards(staging))
         .thenCompose(rulesById -> createRepetitions(rulesById, idsWithHistory))
         .thenCompose(
             repetitions ->

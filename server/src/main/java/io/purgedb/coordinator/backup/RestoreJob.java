@@ -15,7 +15,6 @@ import io.purgedb.cluster.lifecycle.DatabaseState.Staging;
 import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.coordinator.job.Job;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.replication.quorum.UnresolvedDocument;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
@@ -280,14 +279,10 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
         : completedFuture(null);
   }
 
-  private Event closeReplacedDatabase(Staging state) {
-    return metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
-        ? new Event.Advanced(
-            state.withPhase(
-                state.phase().isReshard()
-                    ? RestorePhase.PUBLISHING_RESHARD
-                    : RestorePhase.PUBLISHING))
-        : new Event.Completed();
+  private static Event closeReplacedDatabase(Staging state) {
+    return new Event.Advanced(
+        state.withPhase(
+            state.phase().isReshard() ? RestorePhase.PUBLISHING_RESHARD : RestorePhase.PUBLISHING));
   }
 
   /** Removes the indexes of the design documents that were purged since their upload. */

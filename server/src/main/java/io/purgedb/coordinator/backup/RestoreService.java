@@ -15,7 +15,6 @@ import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.LegacyCollisions;
 import io.purgedb.model.RuleRecords;
@@ -179,10 +178,8 @@ public final class RestoreService {
         || !batch.rules().stream().allMatch(RuleBatch::isTransferable)) {
       throw DatabaseException.createBadRequest("A rule has an invalid shard index or phase.");
     }
-    // A node of release 0.5.0 may finish the registry, and would not fill the gaps.
-    return metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
-        ? writer.storeShardRules(staging, batch, RestoreProtocol.Mode.STORE_ALL)
-        : writer.storeRules(staging, batch);
+
+    return writer.storeShardRules(staging, batch, RestoreProtocol.Mode.STORE_ALL);
   }
 
   public CompletableFuture<?> finishRegistryUpload(DatabaseInfo staging) {

@@ -14,16 +14,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Closes the gaps in the rules of partitions, once for each serving database and feature level
- * after the start of a node. Release 0.5.0 kept such a rule in only some children of a split shard.
+ * Closes the gaps in the rules of partitions, once for each serving database after the start of a
+ * node. Release 0.5.0 kept such a rule in only some children of a split shard.
  */
 final class RuleGapSearch implements JobSource {
   static final String KIND = "rule_gaps";
 
-  private record Check(long databaseId, int featureLevel) {}
-
   private final BackupContext context;
-  private final Set<Check> startedChecks = new HashSet<>();
+  private final Set<Long> checkedDatabaseIds = new HashSet<>();
 
   RuleGapSearch(BackupContext context) {
     this.context = context;
@@ -33,14 +31,13 @@ final class RuleGapSearch implements JobSource {
   @Override
   public CompletableFuture<List<String>> listUnfinishedJobs(
       DatabaseInfo database, @Nullable String beforeName, int limit) {
-    Check check = new Check(database.id(), context.metadata().getCurrent().getFeatureLevel());
-    if (database.getState().isServing() && startedChecks.add(check)) {
+    if (database.getState().isServing() && checkedDatabaseIds.add(database.id())) {
       new RuleGaps(context.reader(), context.writer())
           .findPartitionGaps(database)
           .thenCompose(gaps -> repairGaps(database, gaps))
           .exceptionallyAsync(
               _ -> {
-                startedChecks.remove(check);
+                checkedDatabaseIds.remove(database.id());
                 return null;
               },
               context.loop());

@@ -15,10 +15,8 @@ import io.purgedb.replication.quorum.HandoverFacts;
 import io.purgedb.replication.quorum.RestoreInput;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.replication.quorum.UnresolvedDocument;
-import io.purgedb.rule.Rule;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.ShardPosition;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,23 +134,6 @@ public final class StateWriter {
         new ShardId(target.id(), batch.shardIndex()),
         (worker, replicaSet) ->
             worker.getRestoreProtocol().storeRules(replicaSet, batch.rules(), mode));
-  }
-
-  CompletableFuture<Void> storeRules(DatabaseInfo target, RuleBatch batch) {
-    List<Rule> selectorRules =
-        batch.listSelectorRules().stream().filter(rule -> !rule.hasPartition()).toList();
-    List<CompletableFuture<?>> calls = new ArrayList<>();
-    for (int index = 0; index < target.getShardCount(); index++) {
-      int shardIndex = index;
-      List<Rule> rules =
-          (index == batch.shardIndex() ? batch.rules() : selectorRules)
-              .stream().map(rule -> rule.selectShard(shardIndex, target.getShardCount())).toList();
-      if (!rules.isEmpty()) {
-        calls.add(
-            storeShardRules(target, new RuleBatch(index, rules), RestoreProtocol.Mode.STORE_ALL));
-      }
-    }
-    return Futures.awaitAll(calls);
   }
 
   private CompletableFuture<RestoreInput> addLiveState(DatabaseInfo replaced, RestoreInput input) {

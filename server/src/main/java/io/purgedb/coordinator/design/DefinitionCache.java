@@ -1,9 +1,7 @@
 package io.purgedb.coordinator.design;
 
 import io.purgedb.cluster.IndexDefinition;
-import io.purgedb.cluster.MetadataService;
 import io.purgedb.model.Document;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Leaf;
 import java.util.Arrays;
 import java.util.List;
@@ -20,21 +18,8 @@ final class DefinitionCache {
   private final AtomicReferenceArray<@Nullable Entry> entries =
       new AtomicReferenceArray<>(ENTRY_COUNT);
 
-  private final MetadataService metadata;
-
-  DefinitionCache(MetadataService metadata) {
-    this.metadata = metadata;
-  }
-
-  /** Returns those {@link DesignDocuments#getDefinitions} that the feature level permits. */
+  /** See {@link DesignDocuments#getDefinitions}. */
   List<IndexDefinition> getDefinitions(Document document) {
-    List<IndexDefinition> definitions = loadDefinitions(document);
-    return metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
-        ? definitions
-        : definitions.stream().filter(each -> !DesignScripts.hasReducerSuffix(each)).toList();
-  }
-
-  private List<IndexDefinition> loadDefinitions(Document document) {
     Leaf winner = document.getWinner();
     if (winner == null || winner.isDeleted() || winner.content().body().length > MAX_BODY_BYTES) {
       return DesignDocuments.getDefinitions(document);

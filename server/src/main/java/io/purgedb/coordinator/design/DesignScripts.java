@@ -95,17 +95,6 @@ public final class DesignScripts {
         .toList();
   }
 
-  /** Returns whether {@code definition} is a view whose built-in reducer other text follows. */
-  public static boolean hasReducerSuffix(IndexDefinition definition) {
-    if (definition.type() != IndexDefinition.Type.VIEW) {
-      return false;
-    }
-    String reduce = ViewDefinition.parseFields(definition.fields()).reduce();
-    return BuiltInReducer.findByName(reduce)
-        .filter(reducer -> !reducer.getSourceName().equals(reduce))
-        .isPresent();
-  }
-
   /** Returns whether the modules of {@code validation} are only in its design document. */
   public static boolean needsDesignDocument(IndexDefinition validation) {
     return validation.fields().getLast().startsWith(DIGEST_PREFIX);

@@ -51,7 +51,7 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
     this.documents = documents;
     this.arbiter = arbiter;
     this.metadata = metadata;
-    definitionCache = new DefinitionCache(metadata);
+    definitionCache = new DefinitionCache();
     reservations = new IndexReservations(metadata);
   }
 

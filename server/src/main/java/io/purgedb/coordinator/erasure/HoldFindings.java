@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the attempts to purge the retained targets of an order have recorded for {@link
- * MissingTargets}. The lists hold keyed hashes, are sorted and only grow. Needs feature level 6.
+ * MissingTargets}. The lists hold keyed hashes, are sorted and only grow.
  *
  * @param unrelatedHoldHashes the holds by selector or partition that covered no target
  * @param missingStateHashes the states of targets that lack a held revision

@@ -8,7 +8,6 @@ import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Partition;
 import io.purgedb.rule.HoldScope;
 import io.purgedb.rule.LegalHold;
@@ -89,9 +88,8 @@ public final class LegalHoldService {
               LegalHold hold = placed.hold.withMatchedCount(count.matchedCount());
               ClusterMetadata state = metadata.getCurrent();
               CompletableFuture<?> update =
-                  state.hasFeatureLevel(FeatureLevels.LEVEL_6)
-                          && hold.hasLowerCountThan(
-                              state.getCurrentState(database).getHolds().findHold(hold.name()))
+                  hold.hasLowerCountThan(
+                          state.getCurrentState(database).getHolds().findHold(hold.name()))
                       ? submitChange(database, hold.name(), hold.formatJson())
                       : CompletableFuture.completedFuture(null);
               return update.thenApply(_ -> new PlacedHold(hold, placed.unknownIds));

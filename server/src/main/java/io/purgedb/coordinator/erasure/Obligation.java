@@ -44,9 +44,7 @@ public record Obligation(int node, Task task, @Nullable String consumer, List<In
     FINISH_RESTORE,
     /** The standby has yet to receive the purges and to erase its files. */
     ERASE_STANDBY,
-    /**
-     * The order that {@code consumer} names has yet to purge its text. It needs feature level 6.
-     */
+    /** The order that {@code consumer} names has yet to purge its text. */
     AWAIT_ORDER
   }
 

@@ -5,14 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
-import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.coordinator.document.ReadWindow;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.rule.RulePreparer;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Partition;
 import io.purgedb.model.ShardId;
 import io.purgedb.rule.PartlyHashedSelectors;
@@ -167,7 +165,7 @@ record OrderPlanner(
   }
 
   private Target createStoredTarget(Candidate candidate) {
-    return !candidate.isMatch() && hasLevel6()
+    return !candidate.isMatch()
         ? candidate.target.withRoutingBits(records.database().hashKey(), candidate.state.id())
         : candidate.target;
   }
@@ -227,7 +225,7 @@ record OrderPlanner(
             BigInteger.ONE,
             records.computeDatabaseInstance(),
             records.database().getHolds().getVersion())
-        .withPreviewToken(hasLevel6() ? order.previewToken() : null);
+        .withPreviewToken(order.previewToken());
   }
 
   /** Fails with status 400 if the scan refuses the order within the timeout of {@code scope}. */
@@ -343,10 +341,6 @@ record OrderPlanner(
         matchCount, results.stream().flatMap(result -> result.matches().stream()).toList());
   }
 
-  private boolean hasLevel6() {
-    return records.queries().getMetadata().getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6);
-  }
-
   private @Nullable HashedPartition hashPartition(ErasureService.Scope scope) {
     return HashedPartition.fromPartition(records.database(), scope.partition());
   }
@@ -360,14 +354,9 @@ record OrderPlanner(
 
   private String formatRuleSelector(ErasureService.SelectorScope scope) {
     DatabaseInfo database = records.database();
-    // The peer of a linked database may run release 0.5.0, and resume the order after a promotion.
-    boolean hashesEqualities =
-        scope.isLeavesOnly()
-            && hasLevel6()
-            && !(database.getState() instanceof DatabaseState.Linked);
     return formatRuleSelector(
         database,
-        hashesEqualities
+        scope.isLeavesOnly()
             ? PartlyHashedSelectors.hashEqualities(
                 scope.selector(), database.hashKey(), database.getShardCount())
             : scope.selector(),

@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param release null until every shard has saved the release
  * @param retention null unless a legal hold kept the order from purging a target before it was
  *     saved
- * @param reopeningCount how often {@link #reopenOrder} was applied, or null for never. It needs
- *     feature level 6
+ * @param reopeningCount how often {@link #reopenOrder} was applied, or null for never
  */
 record OrderRecord(
     Submission submission,
@@ -36,7 +35,7 @@ record OrderRecord(
    * @param isLegacy whether a release before 0.5.0 accepted the order
    * @param shardCount the count to which {@code shards} and {@code partition} refer, if recorded
    * @param repeatedOrderId the released order, if this is one of its {@link
-   *     io.purgedb.rule.RestoreRepetitions}. It needs feature level 6
+   *     io.purgedb.rule.RestoreRepetitions}
    */
   record Submission(
       String id,
@@ -132,8 +131,8 @@ record OrderRecord(
    *
    * @param heldAt when an audit found all but these targets erased; null before that
    * @param hasOnlyHashedHolds true if no hold that retained a target had a selector as text, which
-   *     can name an id in the metadata; null otherwise, and below feature level 6
-   * @param findings null without retained targets, and below feature level 6
+   *     can name an id in the metadata; null otherwise, and before 0.6.0
+   * @param findings null without retained targets, and before 0.6.0
    */
   record Retention(
       long retainedCount,
@@ -176,7 +175,7 @@ record OrderRecord(
 
   /**
    * A former primary has the order, and this database may lack some of its purges. The order can be
-   * released. It needs feature level 6.
+   * released.
    */
   record AwaitingHandover() implements Phase {}
 

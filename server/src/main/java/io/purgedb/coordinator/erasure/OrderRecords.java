@@ -21,7 +21,6 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
@@ -200,7 +199,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   private CompletableFuture<OrderRecord> createRecord(OrderRequest request) {
     CompletableFuture<?> entry =
-        request.order().submission().isLeavesOnly() && hasPlainEntries()
+        request.order().submission().isLeavesOnly()
             ? createDocument(HiddenIds.createId(PLAIN_PREFIX + request.order().getId()), Map.of())
             : completedFuture(null);
     return entry.thenCompose(
@@ -209,14 +208,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   /** Returns the unfinished orders with {@code leaves_only}, whose request has text. */
   CompletableFuture<List<OrderRecord>> listPlainRequests() {
-    return hasPlainEntries()
-        ? readListedRecords(PLAIN_PREFIX, null, Integer.MAX_VALUE).thenApply(Page::orders)
-        : completedFuture(List.of());
-  }
-
-  /** A node of release 0.5.0 would not purge the entry. */
-  private boolean hasPlainEntries() {
-    return queries.getMetadata().getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6);
+    return readListedRecords(PLAIN_PREFIX, null, Integer.MAX_VALUE).thenApply(Page::orders);
   }
 
   /** Also completes a {@link #createOrder} that stored only the request. */

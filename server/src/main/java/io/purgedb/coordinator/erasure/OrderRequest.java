@@ -22,9 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param databaseInstance identifies the database that accepted the order; null if that is unknown
  * @param holdVersion that of the legal holds which preceded the order; null before 0.5.0
  * @param sparesMatches true if the order only stores a released rule, which never applies to the
- *     documents that match it now; null otherwise. It needs feature level 6
- * @param previewToken if not null, the order is cancelled unless its matches have this token. It
- *     needs feature level 6
+ *     documents that match it now; null otherwise
+ * @param previewToken if not null, the order is cancelled unless its matches have this token
  */
 record OrderRequest(
     OrderRecord order,

@@ -3,9 +3,7 @@ package io.purgedb.coordinator.erasure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.fanout.FanOut;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.RuleId;
 import io.purgedb.rule.RefusedWrites.Count;
 import io.purgedb.runtime.EventLoop;
@@ -25,7 +23,7 @@ import java.util.stream.IntStream;
  * Finds out whether a client still repeats a write that an order refuses, which the release of that
  * order would store. Thread-safe.
  */
-public record RepeatedWriteDetector(FanOut fanOut, MetadataService metadata, EventLoop loop) {
+public record RepeatedWriteDetector(FanOut fanOut, EventLoop loop) {
   /** RxDB repeats a write every 5 seconds by default. */
   private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(7);
 
@@ -33,12 +31,9 @@ public record RepeatedWriteDetector(FanOut fanOut, MetadataService metadata, Eve
 
   /**
    * Returns whether a write that was refused twice is refused again after this call. It waits while
-   * such a repetition may be due. Returns false below feature level 6.
+   * such a repetition may be due.
    */
   public CompletableFuture<Boolean> detectRepetition(DatabaseInfo database, RuleId orderId) {
-    if (!metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)) {
-      return completedFuture(false);
-    }
     return readCounts(database, orderId)
         .thenCompose(
             counts -> {

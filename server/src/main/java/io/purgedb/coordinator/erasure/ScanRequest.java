@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The part of a selector order that a scan needs.
  *
  * @param selector JSON text, which is hashed unless {@code isPlain}
- * @param holdVersion as in {@link OrderRequest}. Only a node of release 0.5.0 reads it
+ * @param holdVersion as in {@link OrderRequest}. No node uses it, but the decoder of release 0.6.0
+ *     requires it
  */
 record ScanRequest(
     String orderId,

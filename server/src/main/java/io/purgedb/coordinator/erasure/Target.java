@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param largeSizeBytes the size of the document when it was read, or null if that was small
  * @param epoch if present, the purge covers this epoch and no later one, and names no order
  * @param routingBits for an absent id, its shard among {@link #ROUTING_SHARD_COUNT}, which {@code
- *     key} does not imply; null otherwise. It needs feature level 6
+ *     key} does not imply; null otherwise
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record Target(

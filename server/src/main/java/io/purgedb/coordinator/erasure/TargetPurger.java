@@ -7,7 +7,6 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
@@ -131,12 +130,10 @@ record TargetPurger(
             .toList();
     ClusterMetadata state = records.queries().getMetadata().getCurrent();
     HoldSet holds = state.getCurrentState(records.database()).getHolds();
-    boolean hasLevel6 = state.hasFeatureLevel(FeatureLevels.LEVEL_6);
     boolean hasOnlyHashedHolds =
-        hasLevel6
-            && names.stream()
-                .map(holds::findHold)
-                .allMatch(hold -> hold != null && !hold.scope().hasPlainSelector());
+        names.stream()
+            .map(holds::findHold)
+            .allMatch(hold -> hold != null && !hold.scope().hasPlainSelector());
     boolean hasAllNames =
         held.stream()
             .allMatch(target -> target.holdNames.size() < LegalHold.MAX_REPORTED_NAME_COUNT);
@@ -145,7 +142,7 @@ record TargetPurger(
         names,
         null,
         hasOnlyHashedHolds ? true : null,
-        hasLevel6 ? missing.createFindings(name -> hasAllNames && !names.contains(name)) : null);
+        missing.createFindings(name -> hasAllNames && !names.contains(name)));
   }
 
   private CompletableFuture<List<HeldTarget>> purgeDeferredTargets(
@@ -211,9 +208,7 @@ record TargetPurger(
   }
 
   private CompletableFuture<Void> markMissingTargets(MissingTargets missing) {
-    return records.queries().getMetadata().getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
-        ? deferKeys(missing.collectHoldNames().keySet().stream(), DeferredTargets::createMissing)
-        : completedFuture(null);
+    return deferKeys(missing.collectHoldNames().keySet().stream(), DeferredTargets::createMissing);
   }
 
   private CompletableFuture<Void> saveDeferredTargets(ShardId shard, DeferredTargets targets) {

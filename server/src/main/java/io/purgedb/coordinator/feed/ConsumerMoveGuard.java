@@ -8,7 +8,6 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.Move;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.sync.MoveDriver;
@@ -112,9 +111,7 @@ public final class ConsumerMoveGuard implements MoveDriver.ConsumerGuard {
     DatabaseInfo database = metadata.findDatabase(shard.databaseId()).orElse(null);
     List<Registration> registrations =
         database == null ? List.of() : Registration.listAll(database);
-    if (database == null
-        || registrations.isEmpty()
-        || !metadata.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+    if (database == null || registrations.isEmpty()) {
       return completedFuture(null);
     }
     Request request = new Request(shard.databaseId(), shard.index(), registrations);

@@ -16,7 +16,7 @@ final class FeedProtocol {
   /**
    * The copy with {@code copyIndex} of a shard, and a purge sequence of that copy.
    *
-   * @param committed what a commit stores, from feature level 6
+   * @param committed what a commit stores
    */
   record Position(
       int shard,

@@ -11,7 +11,6 @@ import io.purgedb.coordinator.feed.FeedProtocol.Page;
 import io.purgedb.coordinator.feed.FeedProtocol.Position;
 import io.purgedb.coordinator.feed.FeedProtocol.Status;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
@@ -212,8 +211,7 @@ public final class PurgeFeed {
 
   /** A move continues from the stored cursor, and the origin precedes any discarded record. */
   private CompletableFuture<?> storeFirstCursor(DatabaseInfo database, FeedCursor first) {
-    return metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
-            && first.shards().stream().anyMatch(shard -> Collections.max(shard.sequences()) > 0)
+    return first.shards().stream().anyMatch(shard -> Collections.max(shard.sequences()) > 0)
         ? commitCursor(database, first)
         : completedFuture(null);
   }
@@ -232,9 +230,7 @@ public final class PurgeFeed {
     List<Position> positions = new ArrayList<>();
     for (int shard = 0; shard < cursor.shards().size(); shard++) {
       ShardCursor position = cursor.shards().get(shard);
-      boolean isStored =
-          position.requiredCopies() == 0
-              && metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6);
+      boolean isStored = position.requiredCopies() == 0;
       positions.addAll(
           listPositions(
               shard,

@@ -10,7 +10,6 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Leaf;
 import io.purgedb.rule.HoldSet;
 import io.purgedb.runtime.Futures;
@@ -78,7 +77,7 @@ public final class SupersededRowFilter {
    * has an effect. A failure is reported when a row is selected.
    */
   public CompletableFuture<Void> recordOrders(DatabaseInfo database, BitSet shards) {
-    if (initialCounts != null || !metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+    if (initialCounts != null) {
       return completedFuture(null);
     }
     CompletableFuture<Map<Integer, Integer>> counts = readErasedSelectorCounts(database, shards);
@@ -127,7 +126,7 @@ public final class SupersededRowFilter {
         || former.leaves().stream().map(Leaf::revision).allMatch(state::hasUnpurgedRevision);
   }
 
-  /** Returns the keys of the {@code states} that may be sent now, or none below feature level 6. */
+  /** Returns the keys of the {@code states} that may be sent now. */
   public CompletableFuture<Set<DocumentKey>> selectKeys(
       DatabaseInfo database, List<Document> states) {
     return selectStates(database, states, state -> state.getWinner() != null, new ArrayList<>());
@@ -151,13 +150,12 @@ public final class SupersededRowFilter {
                     unmatchedKeys));
   }
 
-  /** Selects nothing below feature level 6, where no shard tests content against its orders. */
   private CompletableFuture<Set<DocumentKey>> selectStates(
       DatabaseInfo database,
       List<Document> states,
       Predicate<Document> isMatch,
       List<DocumentKey> unmatchedKeys) {
-    if (states.isEmpty() || !metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+    if (states.isEmpty()) {
       return completedFuture(Set.of());
     }
     List<Document> selected = new ArrayList<>();

@@ -303,7 +303,7 @@ public final class QueryService {
 
   private SupersededRowFilter createSupersededRowFilter() {
     return new SupersededRowFilter(
-        fanOut, synchronizer, metadata, new RuleMatchReader(fanOut, metadata)::readMatches);
+        fanOut, synchronizer, metadata, new RuleMatchReader(fanOut)::readMatches);
   }
 
   private CompletableFuture<FindReader> openFindReader(DatabaseInfo database, FindRequest request) {

@@ -1,10 +1,8 @@
 package io.purgedb.coordinator.query;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.fanout.FanOut;
 import io.purgedb.model.DocumentKey;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.shard.RuleMatchEvaluator;
 import io.purgedb.shard.RuleMatchEvaluator.Match;
 import io.purgedb.shard.RuleMatchEvaluator.Probe;
@@ -16,11 +14,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** Asks the shards which leaves of a device the erasure orders affect. Thread-safe. */
-public record RuleMatchReader(FanOut fanOut, MetadataService metadata) {
-  /** Returns the matches of {@code probes} by key, or none below feature level 6. */
+public record RuleMatchReader(FanOut fanOut) {
+  /** Returns the matches of {@code probes} by key. */
   public CompletableFuture<Map<DocumentKey, List<Match>>> readMatches(
       DatabaseInfo database, List<Probe> probes) {
-    if (probes.isEmpty() || !metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+    if (probes.isEmpty()) {
       return CompletableFuture.completedFuture(Map.of());
     }
     BitSet probedShards = new BitSet();

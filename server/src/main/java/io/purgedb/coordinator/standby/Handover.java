@@ -9,7 +9,6 @@ import io.purgedb.coordinator.backup.ReplicationCheckpoints;
 import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.coordinator.backup.StateReader;
 import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.RegistryRecords;
@@ -89,18 +88,8 @@ final class Handover {
                     .callPeer(
                         HandoverProtocol.BEGIN,
                         new HandoverProtocol.Opening(session.getSettings(), resolution))
-                    .exceptionallyCompose(Handover::explainUnknownMethod)
                     .thenCompose(
                         start -> new Handover(session, resolution, sources, start).sendChanges()));
-  }
-
-  private static <T> CompletableFuture<T> explainUnknownMethod(Throwable failure) {
-    return CompletableFuture.failedFuture(
-        PeerProtocol.hasReason(
-                failure, PeerProtocol.formatUnknownMethodReason(HandoverProtocol.BEGIN.id()))
-            ? DatabaseException.createConflict(
-                "A rejoin needs release 0.6.0 or later on every node of the new primary.")
-            : failure);
   }
 
   private CompletableFuture<NavigableMap<String, String>> sendChanges() {

@@ -7,8 +7,6 @@ import io.purgedb.cluster.DatabaseInfo;
  * names none if either ran release 0.5.0 when the link was created.
  */
 final class LinkIds {
-  /** Stands for the id of a cluster that cannot tell it. */
-  static final String UNKNOWN_CLUSTER_ID = "";
 
   private static final String SEPARATOR = "@";
 
@@ -19,9 +17,7 @@ final class LinkIds {
         Long.toHexString(database.computeTimeline(clusterId))
             + "-"
             + database.lifecycle().stateVersion();
-    return peerClusterId.equals(UNKNOWN_CLUSTER_ID)
-        ? prefix
-        : prefix + formatCluster(clusterId) + formatCluster(peerClusterId);
+    return prefix + formatCluster(clusterId) + formatCluster(peerClusterId);
   }
 
   static boolean namesClusters(String linkId) {

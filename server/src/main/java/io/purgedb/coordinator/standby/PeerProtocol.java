@@ -1,7 +1,5 @@
 package io.purgedb.coordinator.standby;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -43,14 +41,13 @@ final class PeerProtocol {
   /**
    * The settings of the primary in its metadata version {@code version}.
    *
-   * @param lossRecords see {@link LegalHoldRules#exportLossRecords}; release 0.5.0 neither sends
-   *     nor reads them
+   * @param lossRecords see {@link LegalHoldRules#exportLossRecords}
    */
   record Settings(
       long version,
       int revsLimit,
       Map<String, String> properties,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> lossRecords) {
+      Map<String, String> lossRecords) {
     static Settings selectFrom(ClusterMetadata cluster, DatabaseInfo database) {
       return new Settings(
           cluster.version(),
@@ -190,25 +187,10 @@ final class PeerProtocol {
         && error.getError().equals(name);
   }
 
-  /** Release 0.5.0 identifies some failures only by their reasons. */
+  /** Some failures of a peer differ only in their reasons. */
   static boolean hasReason(Throwable failure, String reason) {
     return DatabaseException.unwrap(failure) instanceof DatabaseException error
         && error.getReason().endsWith(reason);
-  }
-
-  /** Returns {@code absent} if the peer's release lacks {@code method}. */
-  static <R> CompletableFuture<R> askPeer(
-      PeerCluster peer, DatabaseState.Linked link, PeerMethod<Boolean, R> method, R absent) {
-    return callPeer(peer, link, method, true)
-        .exceptionallyCompose(
-            failure ->
-                hasReason(failure, formatUnknownMethodReason(method.id()))
-                    ? CompletableFuture.completedFuture(absent)
-                    : CompletableFuture.failedFuture(failure));
-  }
-
-  static String formatUnknownMethodReason(int methodId) {
-    return "The method " + methodId + " is unknown.";
   }
 
   static <Q, R> CompletableFuture<R> callPeer(

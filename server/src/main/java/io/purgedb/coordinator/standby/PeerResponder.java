@@ -16,7 +16,6 @@ import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.coordinator.backup.BackupContext;
 import io.purgedb.coordinator.erasure.LinkedOrders;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.shard.ShardQuery;
 import java.util.Arrays;
@@ -99,7 +98,7 @@ public final class PeerResponder {
       var handler = handlersByMethodId.get(header.methodId());
       if (handler == null) {
         throw DatabaseException.createBadRequest(
-            PeerProtocol.formatUnknownMethodReason(header.methodId()));
+            "The method " + header.methodId() + " is unknown.");
       }
       return handler.apply(header, buffer);
     } catch (IndexOutOfBoundsException | IllegalArgumentException | JacksonException malformed) {
@@ -139,7 +138,7 @@ public final class PeerResponder {
         PeerProtocol.MARK_RECEIVED,
         STREAM,
         (session, orders) -> openStreamRecords(session).markReceived(orders.orders()));
-    // Release 0.5.0 starts its handover with this call, which a promoted database thus refuses.
+
     addQuery(
         PeerProtocol.READ_CHECKPOINT,
         STREAM,
@@ -198,20 +197,11 @@ public final class PeerResponder {
         (session, receipts) -> orders.addReceipts(session.database(), receipts));
   }
 
-  /** The legal holds and settings need no feature level, so they apply while the rest waits. */
   private CompletableFuture<HandoverProtocol.Start> beginHandover(
       LinkSession session, HandoverProtocol.Opening opening) {
     return openStreamRecords(session)
         .readCheckpoint()
-        .thenCompose(checkpoint -> SettingsMerge.mergeSettings(session, opening, checkpoint))
-        .thenApply(
-            start -> {
-              if (!metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)) {
-                throw DatabaseException.createConflict(
-                    "A rejoin needs feature level 6 in the new primary's cluster. Run `purgedb feature-level --raise` there.");
-              }
-              return start;
-            });
+        .thenCompose(checkpoint -> SettingsMerge.mergeSettings(session, opening, checkpoint));
   }
 
   private CompletableFuture<?> fenceDatabase(LinkSession session) {
@@ -398,9 +388,7 @@ public final class PeerResponder {
     if (link.term() > header.term()
         && (link.phase() == LinkPhase.PROMOTING || link.phase().acceptsHandover())) {
       throw new DatabaseException(
-          409,
-          PeerProtocol.PROMOTED_ERROR,
-          "The standby was promoted by force. A rejoin needs release 0.6.0 or later in both clusters.");
+          409, PeerProtocol.PROMOTED_ERROR, "The standby was promoted by force. ");
     }
     String reason = "The peer is in the phase %s of term %d.".formatted(link.phase(), link.term());
     throw STREAM.acceptsTerm(link, header.term())

@@ -116,8 +116,7 @@ public final class StandbyService {
   }
 
   private CompletableFuture<String> readPeerClusterId() {
-    return PeerProtocol.askPeer(
-        peer, createPrimary(""), PeerProtocol.READ_CLUSTER_ID, LinkIds.UNKNOWN_CLUSTER_ID);
+    return PeerProtocol.callPeer(peer, createPrimary(""), PeerProtocol.READ_CLUSTER_ID, true);
   }
 
   /** On the primary: erases the standby, and ends the link. */
@@ -140,14 +139,11 @@ public final class StandbyService {
             });
   }
 
-  /**
-   * Returns whether documents may remain although the peer has no standby. Release 0.5.0 cannot
-   * tell.
-   */
+  /** Returns whether documents may remain although the peer has no standby. */
   private CompletableFuture<Boolean> mayPeerRetainDocuments(Linked link) {
     return readPeerClusterId()
         .thenCombine(
-            PeerProtocol.askPeer(peer, link, PeerProtocol.HAS_UNERASED_DISKS, false),
+            PeerProtocol.callPeer(peer, link, PeerProtocol.HAS_UNERASED_DISKS, true),
             (peerId, hasDisks) ->
                 hasDisks
                     || (LinkIds.namesClusters(link.linkId())

@@ -21,7 +21,6 @@ import io.purgedb.index.view.ViewRow;
 import io.purgedb.index.view.ViewTerms;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Partition;
 import io.purgedb.rule.HoldSet;
@@ -77,9 +76,6 @@ public final class ViewReader {
   private final DocumentFetcher fetcher;
   private final LongFunction<CompletableFuture<Void>> reserveMemory;
   private boolean mayBlockReads;
-
-  /** As of the start of the current page. */
-  private boolean hasLevel6;
 
   /** Follows the number of rows whose documents fit in a page, because the others are discarded. */
   private int maxPageSize = MAX_PAGE_SIZE;
@@ -199,8 +195,7 @@ public final class ViewReader {
                 .subList(
                     nextRangeIndex,
                     Math.min(options.ranges().size(), nextRangeIndex + MAX_RANGE_COUNT)));
-    hasLevel6 = metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6);
-    if (lastEqualRange != null && hasLevel6) {
+    if (lastEqualRange != null) {
       ranges.set(0, ranges.getFirst().resumeAt(lastEqualRange, options.isDescending()));
     } else if (lastPosition != null) {
       ranges.set(0, ranges.getFirst().resumeAfter(lastPosition, options.isDescending()));
@@ -224,9 +219,8 @@ public final class ViewReader {
             Math.min(shardLimit, maxShardLimit),
             MAX_SCANNED_BYTES / shards.cardinality(),
             mayBlockReads,
-            /* defersLargeValues= */ hasLevel6,
-            /* acceptsSumErrors= */ hasLevel6,
-            hasLevel6 ? lastEqualCount : 0);
+            /* defersLargeValues= */ true,
+            lastEqualCount);
     return runRequest(request)
         .thenCompose(
             page -> {

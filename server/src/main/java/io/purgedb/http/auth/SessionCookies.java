@@ -16,7 +16,6 @@ import java.time.InstantSource;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -30,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * {@link Account#sessionRevision}, and {@link Account#databaseInstance} because a restored {@code
  * _users} lacks the later logouts.
  *
- * <p>Each node has its own list of server administrators. From feature level 6, the second half of
- * their signatures therefore omits the password hash, so that every node can verify a logout.
+ * <p>Each node has its own list of server administrators. The second half of their signatures
+ * therefore omits the password hash, so that every node can verify a logout.
  */
 public final class SessionCookies {
   static final Duration LIFETIME = Duration.ofHours(1);
@@ -53,20 +52,9 @@ public final class SessionCookies {
   private final boolean usesTls;
   private final boolean allowsOtherSites;
   private final InstantSource clock;
-  private final BooleanSupplier hasLevel6;
 
   public SessionCookies(
       String clusterSecret, boolean usesTls, boolean allowsOtherSites, InstantSource clock) {
-    this(clusterSecret, usesTls, allowsOtherSites, clock, () -> true);
-  }
-
-  public SessionCookies(
-      String clusterSecret,
-      boolean usesTls,
-      boolean allowsOtherSites,
-      InstantSource clock,
-      BooleanSupplier hasLevel6) {
-    this.hasLevel6 = hasLevel6;
     this.usesTls = usesTls;
     this.allowsOtherSites = allowsOtherSites;
     this.clock = clock;
@@ -106,7 +94,7 @@ public final class SessionCookies {
     byte[] name = account.name().getBytes(UTF_8);
     ByteBuffer value = ByteBuffer.allocate(PREFIX_BYTES + name.length);
     byte[] signature = computeSignature(expiryEpochSecond, sessionId, account);
-    if (account.isServerAdmin() && hasLevel6.getAsBoolean()) {
+    if (account.isServerAdmin()) {
       signature = withAdminTag(signature, sessionId, account.name());
     }
     value.putLong(expiryEpochSecond).putLong(sessionId).put(signature).put(name);

@@ -87,7 +87,7 @@ public final class UserDirectory {
                                 .isEmpty()) {
                           throw createStandbyError();
                         }
-                        return found.map(account -> account.withDatabase(cluster, database));
+                        return found.map(account -> account.withDatabase(database));
                       });
             });
   }
@@ -111,7 +111,7 @@ public final class UserDirectory {
                           document.leaves().stream()
                               .filter(leaf -> !leaf.isDeleted())
                               .flatMap(leaf -> UserDocuments.parseAccount(name, leaf).stream())
-                              .map(account -> account.withDatabase(cluster, database))
+                              .map(account -> account.withDatabase(database))
                               .toList());
             });
   }

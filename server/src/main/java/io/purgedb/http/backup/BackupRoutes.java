@@ -30,7 +30,6 @@ import io.purgedb.http.Response;
 import io.purgedb.http.Route;
 import io.purgedb.http.RouteTable;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
 import io.purgedb.transport.Codec;
@@ -208,11 +207,7 @@ public final class BackupRoutes {
                       database.getShardCount(),
                       database.revsLimit(),
                       PropertyTransfer.selectBackupProperties(state, database));
-              return createResponse(
-                  BackupProtocol.HEADER,
-                  state.hasFeatureLevel(FeatureLevels.LEVEL_6)
-                      ? header.withLeafMarkerSupport()
-                      : header);
+              return createResponse(BackupProtocol.HEADER, header.withLeafMarkerSupport());
             });
   }
 

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.AcceptedLosses;
-import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataCommand;
@@ -19,7 +18,6 @@ import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.Futures;
 import java.time.Duration;
 import java.time.Instant;
@@ -116,18 +114,15 @@ public final class RepositoryRoutes {
         .thenCompose(
             state -> {
               DatabaseInfo database = state.getCurrentState(request.getDatabase());
-              return setProperty(database, selectName(state, database, location, id), time);
+              return setProperty(database, selectName(database, location, id), time);
             })
         .whenComplete((_, _) -> isRegistering.set(false))
         .thenApply(_ -> Response.createOk(200));
   }
 
   /** At the limit, a repository that has moved keeps its former location. */
-  private static String selectName(
-      ClusterMetadata state, DatabaseInfo database, String location, @Nullable String id) {
-    String name =
-        RepositoryProperties.formatName(
-            location, state.hasFeatureLevel(FeatureLevels.LEVEL_6) ? id : null);
+  private static String selectName(DatabaseInfo database, String location, @Nullable String id) {
+    String name = RepositoryProperties.formatName(location, id);
     Map<String, Repository> entries = RepositoryProperties.parseEntries(database);
     if (entries.containsKey(name) || entries.size() < MAX_ENTRY_COUNT) {
       return name;

@@ -121,10 +121,6 @@ public final class AccessLogRoutes {
                 "The filters are the strings " + FILTER_NAMES + ".");
           }
         });
-    // A node of release 0.5.0 ignores alternatives, and runs beside no database with a former key.
-    if (hashes.size() == 1) {
-      texts.addFirst(hashes.removeFirst());
-    }
 
     AccessLogSearch.Cursor cursor =
         new AccessLogSearch.Cursor(

@@ -55,7 +55,7 @@ public enum BuiltInReducer implements Reducer {
     return Arrays.stream(values()).filter(reducer -> reducer.matchesStartOf(source)).findFirst();
   }
 
-  public String getSourceName() {
+  private String getSourceName() {
     return "_" + name().toLowerCase(Locale.ROOT);
   }
 
@@ -64,13 +64,6 @@ public enum BuiltInReducer implements Reducer {
     return source.startsWith(name)
         && (source.length() == name.length()
             || !Character.isJavaIdentifierPart(source.charAt(name.length())));
-  }
-
-  /** Throws status 400 if {@code reduction} is the partial result of a failed {@code _sum}. */
-  static void requireValidSum(byte[] reduction) {
-    if (reduction[0] == '"') {
-      throw createError(SUM_ERROR_REASON);
-    }
   }
 
   @Override

@@ -13,11 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param maxBytes the size after which no further row starts
  * @param mayBlockReads whether a legal hold may block the reads of a document in the view
  * @param defersLargeValues whether a value above {@code maxBytes} is replaced by its size; see
- *     {@link ViewRow#deferValue}. It needs feature level 6
- * @param acceptsSumErrors whether the caller can combine the error of a group's {@code _sum}. It
- *     needs feature level 6
+ *     {@link ViewRow#deferValue}
  * @param resumedRowCount the rows to skip among those with the key and the id at which the first
- *     range starts. A value above 0 needs feature level 6
+ *     range starts
  */
 public record ViewRequest(
     long indexId,
@@ -29,7 +27,6 @@ public record ViewRequest(
     int maxBytes,
     boolean mayBlockReads,
     boolean defersLargeValues,
-    boolean acceptsSumErrors,
     int resumedRowCount) {
   public static final int NO_REDUCTION = -1;
 
@@ -48,7 +45,6 @@ public record ViewRequest(
         maxBytes,
         mayBlockReads,
         /* defersLargeValues= */ false,
-        acceptsSumErrors,
         resumedRowCount);
   }
 }

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class ViewScan {
   private final ViewRequest request;
   private final List<PartCursor> cursors;
-  private final @Nullable Reducer reducer;
 
   /** Is null if no reduction needs more than the number of its rows. */
   private final @Nullable ReductionPlan plan;
@@ -37,7 +36,6 @@ final class ViewScan {
   ViewScan(
       ViewRequest request, List<PartRows> parts, RegionReader regions, @Nullable Reducer reducer) {
     this.request = request;
-    this.reducer = reducer;
     this.remainingSkipCount = request.resumedRowCount();
     this.cursors = parts.stream().map(part -> new PartCursor(part, regions, request)).toList();
     this.plan =
@@ -79,9 +77,6 @@ final class ViewScan {
     boolean isComplete = scanRanges();
     if (plan != null) {
       plan.computePending();
-    }
-    if (reducer == BuiltInReducer.SUM && !request.acceptsSumErrors()) {
-      rows.forEach(row -> BuiltInReducer.requireValidSum(row.value()));
     }
     return Optional.of(endAtLargeValue(new ViewPage(rows, isComplete, totalRowCount, offset)));
   }

@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +33,11 @@ public final class ChunkClient {
   private static final Duration READ_HEDGE_DELAY = Duration.ofMillis(200);
 
   private final QuorumContext context;
-  private final BooleanSupplier supportsClaims;
   private final PeerHealth readHealth;
   private final Int2IntMap pendingCountsByNode = new Int2IntOpenHashMap();
 
-  /** {@code supportsClaims} tells whether every node knows the messages of a {@link ChunkClaim}. */
-  public ChunkClient(QuorumContext context, BooleanSupplier supportsClaims) {
+  public ChunkClient(QuorumContext context) {
     this.context = context;
-    this.supportsClaims = supportsClaims;
     readHealth = new PeerHealth(context.rpc(), HedgePolicy.createFixed(READ_HEDGE_DELAY));
   }
 
@@ -72,7 +68,7 @@ public final class ChunkClient {
 
   /** Returns the id of {@code claim}, or 0 if the chunk cannot be released. */
   private long claimChunk(@Nullable ChunkClaim claim, long chunkId) {
-    if (claim == null || !supportsClaims.getAsBoolean()) {
+    if (claim == null) {
       return 0;
     }
     if (claim.id == 0) {

@@ -49,15 +49,13 @@ final class ChunkStoreProtocol {
 
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
-  /** Omits {@link Request#claimId}, as feature level 5 does. */
+  /** Omits {@link Request#claimId}. */
   static final Method<Request, Response> STORE =
       createStoreMethod(MethodId.STORE_CHUNK, /* hasClaim= */ false);
 
-  /** Needs feature level 6. */
   static final Method<Request, Response> STORE_CLAIMED =
       createStoreMethod(MethodId.STORE_CLAIMED_CHUNK, /* hasClaim= */ true);
 
-  /** Needs feature level 6. */
   static final Method<Release, Boolean> RELEASE =
       new Method<Release, Boolean>(
               MethodId.RELEASE_CHUNKS,

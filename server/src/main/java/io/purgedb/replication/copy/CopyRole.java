@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * never lowers the number of copies that hold a saved change.
  *
  * <p>The durable fields are one attribute of the {@link ShardStore}: the kind's initial, the copy
- * index, the provisional incarnation and the {@link #sourceLink}. From feature level 6, an outgoing
- * copy that has served no pull adds one byte.
+ * index, the provisional incarnation and the {@link #sourceLink}. An outgoing copy that has served
+ * no pull adds one byte.
  */
 public final class CopyRole {
   public enum Kind {
@@ -69,9 +69,6 @@ public final class CopyRole {
   /** Whether the copy has served no pull since it became outgoing. */
   private boolean isHandoverUnstarted;
 
-  /** Release 0.5.0 would serve a pull without clearing the stored flag. */
-  private boolean storesHandoverState;
-
   CopyRole(ShardCopy copy, int copyIndex, long nowNanos) {
     this.copy = copy;
     sourceLink = new PeerLink(copy, copyIndex, "source", nowNanos);
@@ -84,7 +81,6 @@ public final class CopyRole {
       provisionalIncarnation = buffer.skipBytes(2).readInt();
       sourceLink.read(buffer);
       isHandoverUnstarted = buffer.isReadable();
-      storesHandoverState = isHandoverUnstarted;
     }
     assignment = new Assignment(kind, copyIndex, 0, null, false);
   }
@@ -169,8 +165,7 @@ public final class CopyRole {
   }
 
   /** Applies the metadata. {@code nodeIds} is the shard's placement. */
-  void assign(Assignment next, List<Integer> nodeIds, int localNodeId, boolean hasLevel6) {
-    storesHandoverState |= hasLevel6;
+  void assign(Assignment next, List<Integer> nodeIds, int localNodeId) {
     Assignment previous = assignment;
     assignment = next;
     Move move = next.move();
@@ -254,7 +249,7 @@ public final class CopyRole {
   private void saveState() {
     ByteBuf buffer = Unpooled.buffer().writeByte(getKind().name().charAt(0));
     sourceLink.write(buffer.writeByte(assignment.copyIndex()).writeInt(provisionalIncarnation));
-    if (isHandoverUnstarted && storesHandoverState) {
+    if (isHandoverUnstarted) {
       buffer.writeBoolean(true);
     }
     copy.store.setAttribute(ATTRIBUTE, ByteBufUtil.getBytes(buffer));

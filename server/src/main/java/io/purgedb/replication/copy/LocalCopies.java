@@ -10,7 +10,6 @@ import io.purgedb.cluster.Move;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.StoreIdentity;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.migration.LegacyStorePosition;
 import io.purgedb.rule.RuleIndex;
@@ -336,11 +335,7 @@ public final class LocalCopies {
         if (assignment != null) {
           copy =
               openCopy(database, shard, assignment, lossProofId, hasOtherStore, otherStoreVersion);
-          copy.role.assign(
-              assignment,
-              nodeIds,
-              rpc.getLocalNodeId(),
-              metadata.hasFeatureLevel(FeatureLevels.LEVEL_6));
+          copy.role.assign(assignment, nodeIds, rpc.getLocalNodeId());
           nextCopies.put(shard, copy);
         }
         ShardCopy heldCopy = nodeIds.contains(rpc.getLocalNodeId()) ? copy : null;

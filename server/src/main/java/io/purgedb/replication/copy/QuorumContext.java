@@ -17,7 +17,6 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** What the operations of one worker share. */
@@ -36,15 +35,12 @@ public final class QuorumContext {
   private final EventLoop loop;
   private final Rpc rpc;
   private final RetryPolicy retryPolicy;
-  private final BooleanSupplier hasLevel6;
   private final Map<WorkClass, PeerHealth> quorumHealthByClass;
   private final Map<WorkClass, PeerHealth> forwardingHealthByClass;
   private final Map<WorkClass, SingleFlight<RepairKey, Document>> repairsByClass =
       new EnumMap<>(WorkClass.class);
 
-  public QuorumContext(
-      EventLoop loop, Rpc rpc, RetryPolicy retryPolicy, BooleanSupplier hasLevel6) {
-    this.hasLevel6 = hasLevel6;
+  public QuorumContext(EventLoop loop, Rpc rpc, RetryPolicy retryPolicy) {
     this.loop = loop;
     this.rpc = rpc;
     this.retryPolicy = retryPolicy;
@@ -67,11 +63,6 @@ public final class QuorumContext {
 
   public Rpc rpc() {
     return rpc;
-  }
-
-  /** Returns whether the cluster has feature level 6. */
-  public boolean hasLevel6() {
-    return hasLevel6.getAsBoolean();
   }
 
   public RetryPolicy retryPolicy() {

@@ -193,7 +193,7 @@ public final class SyncProtocol {
 
   /**
    * Returns whether the callee has completed and synced a new round with the serving peer at the
-   * request's {@code copyIndex}. Requires feature level 6.
+   * request's {@code copyIndex}.
    */
   public static final Method<IncarnationRequest, Boolean> PULL_FROM_PEER =
       new Method<>(MethodId.PULL_FROM_PEER, INCARNATION_REQUEST, Codec.BOOLEAN)

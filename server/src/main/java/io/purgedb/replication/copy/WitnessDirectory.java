@@ -1,7 +1,6 @@
 package io.purgedb.replication.copy;
 
 import io.purgedb.cluster.ClusterMetadata;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.runtime.io.FileSystem;
 import java.io.IOException;
@@ -15,16 +14,9 @@ import java.util.List;
  * @param legacyPath where release 0.5.0 kept the files by default
  */
 public record WitnessDirectory(FileSystem fileSystem, Path path, Path legacyPath) {
-  /**
-   * Blocks. Takes over the counters of release 0.5.0, whose file names lack the cluster's id. Its
-   * file in {@code path} stays in use while the node may return to that release.
-   */
+  /** Blocks. Takes over the counters of release 0.5.0, whose file names lack the cluster's id. */
   WitnessFile openFile(ClusterMetadata state, int nodeId, int workerIndex) throws IOException {
     String legacyName = "witness-node" + nodeId + "-worker" + workerIndex;
-    if (!state.hasFeatureLevel(FeatureLevels.LEVEL_6)
-        && fileSystem.exists(path.resolve(legacyName))) {
-      return new WitnessFile(fileSystem, path, legacyName);
-    }
     WitnessFile file = new WitnessFile(fileSystem, path, legacyName + "-" + state.clusterId());
     for (Path directory : List.of(path, legacyPath)) {
       if (fileSystem.exists(directory.resolve(legacyName))) {

@@ -129,10 +129,7 @@ public final class QuorumProtocol {
   /** Names one state of a document. */
   record StateRequest(ShardId shard, DocumentKey key, long digest) {}
 
-  /**
-   * Returns whether the copy has that state, and knows that a peer has synced it too. Requires
-   * feature level 6.
-   */
+  /** Returns whether the copy has that state, and knows that a peer has synced it too. */
   static final Method<StateRequest, Boolean> CHECK_SAVED =
       new Method<StateRequest, Boolean>(
               MethodId.CHECK_SAVED,

@@ -154,7 +154,7 @@ final class ReadRepair implements PeerHealth.Watcher {
             }
           },
           error -> {
-            if (Refusals.isDiskFull(error) && givenRequest == null && context.hasLevel6()) {
+            if (Refusals.isDiskFull(error) && givenRequest == null) {
               holders.forEach(holder -> completeIfSaved(holder.copyIndex(), merged));
             }
           });

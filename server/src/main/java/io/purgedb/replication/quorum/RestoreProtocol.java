@@ -116,7 +116,6 @@ public final class RestoreProtocol {
                               Encoding.readLongs(buffer)))))
           .withRouting(WorkerRouting.toOwner(MergeRequest::shard));
 
-  /** Needs feature level 6. */
   private static final Method<HandoverFacts.Request, FactsReply> READ_HANDOVER_FACTS =
       new Method<HandoverFacts.Request, FactsReply>(
               MethodId.READ_HANDOVER_FACTS,

@@ -87,10 +87,8 @@ public final class RuleReplica {
 
   private CompletableFuture<Void> mergeCover(ShardCopy copy, RuleTarget target) {
     Document absent = Document.createAbsent(target.key());
-    // A copy of release 0.5.0 records no roots, and its state would differ.
-    return (context.hasLevel6()
-            ? copy.store.load(target.key(), false)
-            : CompletableFuture.completedFuture(absent))
+    return copy.store
+        .load(target.key(), false)
         .thenApply(
             stored -> Timelines.addRestoredRoots(target.createCovers(), stored, target.epoch()))
         .thenCompose(covers -> writer.merge(copy, absent.applyCovers(covers), NO_ID))

@@ -1,10 +1,8 @@
 package io.purgedb.replication.sync;
 
-import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand.AdvanceMoves;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.PeerLink;
@@ -13,7 +11,6 @@ import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.storage.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -163,30 +160,9 @@ public final class MoveDriver {
     return false;
   }
 
-  /** Below feature level 6, a waiting move would keep the move of a lost copy in the queue. */
   private ConsumerCheck startConsumerCheck(ShardId shard, Move move, List<String> lastConsumers) {
     CompletableFuture<List<String>> call = consumerGuard.listAwaitedConsumers(shard, move);
-    boolean skipsWait =
-        !metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6) && hasQueuedLostCopy();
-    return new ConsumerCheck(
-        new ConsumerWait(shard, move, lastConsumers),
-        skipsWait ? call.handle((_, _) -> List.of()) : call);
-  }
-
-  private boolean hasQueuedLostCopy() {
-    List<Integer> lostIds = copies.getLostNodeIds();
-    if (lostIds.isEmpty()) {
-      return false;
-    }
-    for (DatabaseInfo database : metadata.getCurrent().databases().values()) {
-      for (int shardIndex = 0; shardIndex < database.getShardCount(); shardIndex++) {
-        if (!database.moves().containsKey(shardIndex)
-            && !Collections.disjoint(database.placement().get(shardIndex), lostIds)) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return new ConsumerCheck(new ConsumerWait(shard, move, lastConsumers), call);
   }
 
   private boolean isReadyForCutOver(ShardCopy copy) {

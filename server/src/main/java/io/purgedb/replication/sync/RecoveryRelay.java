@@ -59,7 +59,6 @@ public final class RecoveryRelay {
       for (PeerLink source : copy.links) {
         if (source.getFailureCount() >= MIN_FAILURE_COUNT
             && (canRelay(source) || replacesLostHolder(copy))
-            && context.hasLevel6()
             && relayingCopies.add(copy)) {
           source.resetFailureCount();
           if (canRelay(source)) {

@@ -3,8 +3,6 @@ package io.purgedb.http.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.cluster.FeatureLevelCommands;
-import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.EditCaller;
 import io.purgedb.coordinator.query.QueryCluster;
@@ -165,37 +163,19 @@ class ViewRoutesTest {
   }
 
   @Test
-  void reducerWithACommentGetsItsViewOnlyAtFeatureLevel6() {
-    setFeatureLevel(5);
+  void reducerWithACommentGetsItsView() {
     byte[] id = "_design/sums".getBytes(UTF_8);
     Content design = QueryCluster.createContent(createDesign("_count // rows"));
     DocumentService pipeline = cluster.createPipeline(0).bindCaller(EditCaller.UNNAMED_ADMIN);
     String path = "/patients/_design/sums/_view/rows";
     cluster.write("a:1", "{}");
 
-    assertThat(
-            cluster
-                .awaitFailure(
-                    pipeline.edit(cluster.getDatabase(), new Edit.Update(id, null, design)))
-                .getReason())
-        .contains("feature level 6");
     cluster.await(
         pipeline.edit(
             cluster.getDatabase(),
             new Edit.Replicate(id, List.of(Revision.parse("1-" + "a".repeat(32))), design)));
-    assertThat(client.sendGet(path).status()).isEqualTo(404);
 
-    setFeatureLevel(6);
     assertThat(listNumbers(client.sendGet(path), "value")).containsExactly(1);
-  }
-
-  @Test
-  void valueThatCannotBeAddedFailsTheQueryBelowFeatureLevel6() {
-    setFeatureLevel(5);
-    defineReducer("_sum");
-    cluster.write("a:1", "{}");
-
-    assertThat(client.sendGet("/patients/_design/sums/_view/rows").status()).isEqualTo(400);
   }
 
   @Test
@@ -213,12 +193,6 @@ class ViewRoutesTest {
         .containsExactly("12", "builtin_reduce_error", "builtin_reduce_error");
     assertThat(client.sendGet(path).json().at("/rows/0/value/error").asString())
         .isEqualTo("builtin_reduce_error");
-  }
-
-  private void setFeatureLevel(int level) {
-    MetadataService metadata = cluster.getQueries(0).getMetadata();
-    cluster.await(
-        metadata.submit(FeatureLevelCommands.createLevelChange(metadata.getCurrent(), level)));
   }
 
   private void defineReducer(String reduce) {

@@ -51,7 +51,7 @@ final class WitnessFileTest {
   void counterOfAnotherClusterAccusesNoWorker() throws IOException {
     openFile().raiseCounter(5);
 
-    assertThat(directory.openFile(createState("second", 6), 0, 0).raiseCounter(1)).isEqualTo(1);
+    assertThat(directory.openFile(createState("second"), 0, 0).raiseCounter(1)).isEqualTo(1);
     assertThat(openFile().getCounter()).isEqualTo(5);
   }
 
@@ -65,37 +65,15 @@ final class WitnessFileTest {
 
     assertThat(openFile().getCounter()).isEqualTo(6);
     assertThat(openFile().getCounter()).isEqualTo(6);
-    assertThat(directory.openFile(createState("second", 6), 0, 0).getCounter()).isZero();
+    assertThat(directory.openFile(createState("second"), 0, 0).getCounter()).isZero();
   }
 
-  @Test
-  void keepsTheFileOfRelease050CurrentUntilTheLevelIsRaised() throws IOException {
-    openLegacyFile().raiseCounter(5);
-
-    directory.openFile(createState("first", 5), 0, 0).raiseCounter(6);
-
-    assertThat(openLegacyFile().getCounter()).isEqualTo(6);
-    assertThat(openFile().getCounter()).isEqualTo(6);
-  }
-
-  private WitnessFile openLegacyFile() throws IOException {
-    return new WitnessFile(disk, directory.path(), "witness-node0-worker0");
-  }
-
-  private static ClusterMetadata createState(String clusterId, int featureLevel) {
+  private static ClusterMetadata createState(String clusterId) {
     return new ClusterMetadata(
-        1,
-        clusterId,
-        0,
-        new TreeMap<>(),
-        List.of(),
-        Map.of(),
-        Map.of(ClusterMetadata.FEATURE_LEVEL_PROPERTY, Integer.toString(featureLevel)),
-        List.of(),
-        Map.of());
+        1, clusterId, 0, new TreeMap<>(), List.of(), Map.of(), Map.of(), List.of(), Map.of());
   }
 
   private WitnessFile openFile() throws IOException {
-    return directory.openFile(createState("first", 6), 0, 0);
+    return directory.openFile(createState("first"), 0, 0);
   }
 }

@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.FeatureLevelCommands;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.Futures;
 import java.util.Collections;
 import java.util.List;
@@ -75,13 +73,7 @@ class ConsumerRegistrationTest {
   @SeededTest
   void feedWaitsForTheOnlyCopyThatHasNotMoved(long seed) {
     ErasureFixture fixture = new ErasureFixture(seed, 1, 2);
-    // Below feature level 6 a commit stores no cursor, so a move transfers no backlog.
-    var metadata = fixture.cluster.metadata;
-    metadata
-        .submit(
-            FeatureLevelCommands.createLevelChange(
-                metadata.getCurrent(), FeatureLevels.FIRST_LEVEL))
-        .join();
+
     String first =
         fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), "search"));
     fixture.purgeDocuments(0, List.of("p1"));
@@ -91,6 +83,12 @@ class ConsumerRegistrationTest {
             .callFeed(0, feed -> feed.readBatch(fixture.getDatabase(), "search", first, 10))
             .cursor();
     fixture.callFeed(0, feed -> feed.commitCheckpoint(fixture.getDatabase(), "search", cursor));
+    // A commit of release 0.5.0 stored no cursor, so a move transfers no backlog.
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      Scenario.getCopy(fixture.getNode(nodeId))
+          .store()
+          .setAttribute("external/search/cursor", new byte[0]);
+    }
     fixture.purgeDocuments(0, List.of("p2"));
     fixture.moveCopies(1, 3);
     // A move from a running node would wait for the consumer.

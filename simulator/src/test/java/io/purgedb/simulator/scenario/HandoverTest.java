@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.entry;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.FeatureLevelCommands;
 import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataCommand;
@@ -33,7 +32,6 @@ import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
@@ -868,24 +866,6 @@ final class HandoverTest {
     KnownBugs.expectFailure("J2", () -> assertThat(bodies).isEmpty());
   }
 
-  @Test
-  void rejoinWaitsForFeatureLevel6OfTheNewPrimary() {
-    setFeatureLevel(east, FeatureLevels.FIRST_LEVEL);
-    setFeatureLevel(west, FeatureLevels.FIRST_LEVEL);
-    cutLink();
-    east.saveBody("a", "unsent");
-    west.forcePromotion();
-    fixture.lossRate = 0;
-    fixture.waitUntil(() -> east.hasPhase(LinkPhase.HANDING_OVER::equals));
-
-    assertThatThrownBy(() -> east.resolveHandover(Set.of(), true))
-        .hasMessageContaining("feature-level --raise");
-    setFeatureLevel(west, FeatureLevels.LEVEL_6);
-
-    assertThat(fixture.startRejoin()).isEmpty();
-    assertThat(west.readBodies("a")).containsExactly("unsent");
-  }
-
   private void cutLink() {
     fixture.addStandby();
     fixture.lossRate = 1;
@@ -951,14 +931,6 @@ final class HandoverTest {
         .cluster
         .metadata
         .submit(new MetadataCommand.SetDatabaseProperty(region.getDatabase().id(), name, value))
-        .join();
-  }
-
-  private static void setFeatureLevel(Region region, int level) {
-    region
-        .cluster
-        .metadata
-        .submit(FeatureLevelCommands.createLevelChange(region.cluster.metadata.getCurrent(), level))
         .join();
   }
 }

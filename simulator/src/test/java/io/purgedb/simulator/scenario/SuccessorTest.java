@@ -3,7 +3,6 @@ package io.purgedb.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.FeatureLevelCommands;
 import io.purgedb.cluster.NameLookup;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.cluster.lifecycle.DatabaseState;
@@ -21,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A database that takes the name of another one, after a restore, a reshard or a deletion. */
@@ -35,12 +33,9 @@ class SuccessorTest extends RestoreTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"6, false", "6, true", "5, false", "5, true"})
-  void predecessorIsClosedBeforeItLosesItsName(int level, boolean isReshard) {
-    cluster
-        .metadata
-        .submit(FeatureLevelCommands.createLevelChange(cluster.metadata.getCurrent(), level))
-        .join();
+  @ValueSource(booleans = {false, true})
+  void predecessorIsClosedBeforeItLosesItsName(boolean isReshard) {
+
     DatabaseInfo predecessor = cluster.getDatabase();
     List<NameLookup> lookups = new ArrayList<>();
     cluster.metadata.addListener(
@@ -57,8 +52,7 @@ class SuccessorTest extends RestoreTestBase {
     }
 
     lookups.removeIf(lookup -> lookup.database().id() != predecessor.id());
-    assertThat(lookups.getLast())
-        .isInstanceOf(level == 6 ? NameLookup.Closed.class : NameLookup.Serving.class);
+    assertThat(lookups.getLast()).isInstanceOf(NameLookup.Closed.class);
   }
 
   @Test
