@@ -26,7 +26,18 @@ A metadata version has room for 2^32 increments, which a worker reaches only aft
 
 Writes keep the window of a second. Closing it would add a sync to every commit.
 
-The cost is not yet measured.
+**Cost.** Three nodes on one idle machine of 32 cores, 200,000 `clinical` documents, an open loop of 25,000 requests/s, three alternating runs of 20 s. Steal time was at most 0.1%, and the echo's p99 1.1 to 1.8 ms.
+
+| Median of the runs (range) | Before | After |
+|---|---|---|
+| Purge, median in ms | 11.0 (10.8 to 11.2) | 16.3 (15.9 to 16.6) |
+| Purge, p99 | 19.7 (19.3 to 26.9) | 26.9 (26.6 to 28.2) |
+| Update, p99 | 11.1 (11.0 to 12.4) | 11.8 (11.8 to 12.2) |
+| Read, p99 | 6.1 (6.1 to 7.0) | 6.4 (5.9 to 6.4) |
+| CPU for each request, µs | 312 (304 to 324) | 316 (309 to 323) |
+
+The guess was one more millisecond for a purge. It is five: each of its two phases waits for the file, with two hand-offs between threads, and may then miss a commit of the 5 ms interval. Which of these dominates was not measured.
+Only the last phase needs the wait, but a copy does not know whether a proposal is the last.
 
 ## F601: a missing file
 
