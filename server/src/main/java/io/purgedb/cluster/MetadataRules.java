@@ -293,7 +293,11 @@ final class MetadataRules {
         state.version() + 1,
         lifecycle.state().getNamePrefix() + name,
         hashKey,
-        Placement.placeShards(state.getActiveNodes(), state.databases(), shardCount),
+        Placement.placeShards(
+            state.getActiveNodes(),
+            state.databases(),
+            shardCount,
+            ClusterSettings.read(state).placementWidth()),
         Collections.nCopies(shardCount, 0),
         Collections.emptySortedMap(),
         revsLimit,

@@ -1,5 +1,7 @@
 package io.purgedb.cluster;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.purgedb.model.DatabaseException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,6 +15,9 @@ import java.util.function.Predicate;
 
 /** Assigns shard copies and voter roles to nodes. Pure and deterministic. */
 public final class Placement {
+  /** The width of fixed replica sets. */
+  static final int MIN_WIDTH = 2;
+
   private static final int COPY_COUNT = 3;
   private static final int MIN_NODE_COUNT_FOR_FIVE_VOTERS = 9;
 
@@ -56,15 +61,22 @@ public final class Placement {
         .toList();
   }
 
+  /** As the other overload, with fixed replica sets. */
+  public static List<List<Integer>> placeShards(
+      Collection<NodeInfo> nodes, Map<String, DatabaseInfo> databases, int shardCount) {
+    return placeShards(nodes, databases, shardCount, MIN_WIDTH);
+  }
+
   /**
    * Returns the {@link DatabaseInfo#placement} of a new database beside {@code databases}.
    *
    * <p>Each node's copies are adjacent in one sequence of slots, as are each domain's nodes, and
    * slot i holds a copy of shard i mod {@code shardCount}. A run of at most {@code shardCount}
-   * slots never holds a shard twice, and a replica set changes only where a node's run ends.
+   * slots never holds a shard twice, and a replica set changes only where a node's run ends. The
+   * {@link PlacementWidener} then mixes the sets.
    */
-  public static List<List<Integer>> placeShards(
-      Collection<NodeInfo> nodes, Map<String, DatabaseInfo> databases, int shardCount) {
+  static List<List<Integer>> placeShards(
+      Collection<NodeInfo> nodes, Map<String, DatabaseInfo> databases, int shardCount, int width) {
     int copyCount = getCopyCount(nodes.size());
     if (nodes.size() < copyCount) {
       throw DatabaseException.createBadRequest(
@@ -89,12 +101,21 @@ public final class Placement {
       for (int copyIndex = 0; copyIndex < copyCount; copyIndex++) {
         copies.add(slots.get(copyIndex * shardCount + shardIndex));
       }
+      placement.add(copies);
+    }
+    if (width > MIN_WIDTH) {
+      PlacementWidener.widenPlacement(
+          placement,
+          width,
+          candidates.stream().collect(toMap(each -> each.node().id(), Candidate::domainIndex)));
+    }
+    for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
       // Balances the role of first copy over the nodes. The quotient keeps that role from falling
       // on one worker when the worker count is a multiple of copyCount.
-      Collections.rotate(copies, databases.size() + shardIndex + shardIndex / copyCount);
-      placement.add(List.copyOf(copies));
+      Collections.rotate(
+          placement.get(shardIndex), databases.size() + shardIndex + shardIndex / copyCount);
     }
-    return List.copyOf(placement);
+    return placement.stream().map(List::copyOf).toList();
   }
 
   /** Gives each new copy to the node with the fewest copies whose domain is below its limit. */

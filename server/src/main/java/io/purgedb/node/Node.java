@@ -2,6 +2,7 @@ package io.purgedb.node;
 
 import io.purgedb.accesslog.AccessLogWriter;
 import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.ClusterSettings;
 import io.purgedb.cluster.FormerDisks;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
@@ -205,9 +206,15 @@ public final class Node implements AutoCloseable {
       BooleanSupplier isWarmingUp)
       throws IOException {
     monitor.addListener(httpServer::applyLoad);
+    workers.forEach(worker -> monitor.addListener(worker.getQueryWorker()::applyLoad));
     monitor.startReports(
         workers.stream()
-            .map(each -> new WorkerProbe(each.getLoop(), each.getReplication()::getSyncDelayNanos))
+            .map(
+                each ->
+                    new WorkerProbe(
+                        each.getLoop(),
+                        each.getParts().rpc().getQueryQueueMeter(),
+                        each.getReplication()::getSyncDelayNanos))
             .toList(),
         httpServer::getConnectionCount,
         isWarmingUp);
@@ -296,6 +303,9 @@ public final class Node implements AutoCloseable {
           addresses.putAll(collectAddresses(members));
           transport.setRemovedHosts(FormerDisks.getRemovedHosts(state));
           transport.setAddresses(addresses);
+          transport.setSharesConnections(
+              ClusterSettings.read(state).connectionMode()
+                  == ClusterSettings.ConnectionMode.SHARED);
         });
     return parts;
   }

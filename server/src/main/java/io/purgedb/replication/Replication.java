@@ -1,6 +1,7 @@
 package io.purgedb.replication;
 
 import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.ClusterSettings;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -544,6 +545,7 @@ public final class Replication implements ChangeCursors {
 
   private void updateCopies(ClusterMetadata metadata) {
     updateFences();
+    reader.setReadMode(ClusterSettings.read(metadata).readMode());
     CopyUpdate update = copies.applyMetadata(metadata);
     if (update != null) {
       appliedVersion = metadata.version();

@@ -40,6 +40,7 @@ final class BacklogMonitor {
 
   private final EventLoop loop;
   private final NoticeSender sender;
+  private final QueryQueueMeter queryQueue;
   private final int minPendingCount;
   private final Map<Caller, LastCall> lastCallsByCaller = new LinkedHashMap<>();
   private int pendingCount;
@@ -50,7 +51,8 @@ final class BacklogMonitor {
   private double latencySumNanos;
   private long lastAnswerNanos;
 
-  BacklogMonitor(EventLoop loop, int workerCount, NoticeSender sender) {
+  BacklogMonitor(EventLoop loop, int workerCount, QueryQueueMeter queryQueue, NoticeSender sender) {
+    this.queryQueue = queryQueue;
     this.loop = loop;
     this.sender = sender;
     minPendingCount =
@@ -59,16 +61,22 @@ final class BacklogMonitor {
   }
 
   /** Requires exactly one later {@link #finishCall}. */
-  void startCall(int nodeId, long callId, long arrivalNanos) {
+  void startCall(int nodeId, long callId, WorkClass workClass, long arrivalNanos) {
     pendingCount++;
+    if (workClass == WorkClass.QUERY) {
+      queryQueue.recordArrival(arrivalNanos);
+    }
     lastCallsByCaller.put(
         new Caller(nodeId, Rpc.getCallerIndex(callId)), new LastCall(callId, arrivalNanos));
     checkBacklog();
   }
 
   /** A call that has failed or was cancelled says nothing about the rate of answers. */
-  void finishCall(long arrivalNanos, boolean isAnswered) {
+  void finishCall(WorkClass workClass, long arrivalNanos, boolean isAnswered) {
     pendingCount--;
+    if (workClass == WorkClass.QUERY) {
+      queryQueue.recordDeparture(loop.getNanos());
+    }
     if (isAnswered) {
       long nowNanos = loop.getNanos();
       double decayFactor = computeDecayFactor(nowNanos);

@@ -24,6 +24,7 @@ final class BacklogNotices {
   /** By method id, when the last backlog notice of any node expires. */
   private final Int2LongMap backlogEndNanosByMethodId = new Int2LongOpenHashMap();
 
+  final QueryQueueMeter queryQueue = new QueryQueueMeter();
   BooleanSupplier sendsBacklogNotices = () -> false;
 
   BacklogNotices(
@@ -78,6 +79,7 @@ final class BacklogNotices {
     return new BacklogMonitor(
         loop,
         workerCount,
+        queryQueue,
         (nodeId, callId) -> {
           if (nodeId == localNodeId) {
             recordBacklogNotice(localState, methodId);

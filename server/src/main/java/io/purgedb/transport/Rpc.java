@@ -114,6 +114,11 @@ public final class Rpc implements Network.Listener {
     return backlogs.getBackloggedNodes(method);
   }
 
+  /** Measures the new queries that this worker serves, while it sends backlog notices. */
+  public QueryQueueMeter getQueryQueueMeter() {
+    return backlogs.queryQueue;
+  }
+
   public MessageCounters getCounters() {
     return sender.counters;
   }

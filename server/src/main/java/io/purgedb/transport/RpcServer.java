@@ -78,8 +78,10 @@ final class RpcServer {
     BacklogMonitor monitor = backlogs.findMonitor(method, request);
     if (monitor != null) {
       long arrivalNanos = loop.getNanos();
-      monitor.startCall(localNodeId, callId, arrivalNanos);
-      response.whenComplete((_, failure) -> monitor.finishCall(arrivalNanos, failure == null));
+      WorkClass workClass = loop.getWorkClass();
+      monitor.startCall(localNodeId, callId, workClass, arrivalNanos);
+      response.whenComplete(
+          (_, failure) -> monitor.finishCall(workClass, arrivalNanos, failure == null));
     }
     return response;
   }
@@ -173,7 +175,7 @@ final class RpcServer {
       monitor = backlogMonitor;
       if (backlogMonitor != null) {
         arrivalNanos = loop.getNanos();
-        backlogMonitor.startCall(peer.nodeId, callId, arrivalNanos);
+        backlogMonitor.startCall(peer.nodeId, callId, workClass, arrivalNanos);
       }
     }
 
@@ -198,7 +200,7 @@ final class RpcServer {
       if (!isFinished && registration.method().isCancellable()) {
         peer.cancelActionsByCallId.remove(callId);
         if (monitor != null) {
-          monitor.finishCall(arrivalNanos, isAnswered);
+          monitor.finishCall(workClass, arrivalNanos, isAnswered);
         }
       }
       isFinished = true;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -98,6 +99,77 @@ final class PlacementTest {
         .forEach(copies -> firstCopyCounts[copies.getFirst()]++);
 
     assertThat(computeSpread(firstCopyCounts)).isLessThanOrEqualTo(maxSpread);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "12,3,26,4,4",
+    "12,3,26,8,7",
+    "60,3,128,4,4",
+    "60,3,128,8,7",
+    "60,0,1024,8,7",
+    "6,3,8,8,4"
+  })
+  void widerPlacementGivesMorePeersAndKeepsTheCopiesOfEachWorker(
+      int nodeCount, int zoneCount, int shardCount, int width, int minMeanPeerCount) {
+    List<NodeInfo> nodes = createNodes(nodeCount, zoneCount);
+    List<List<Integer>> narrow = Placement.placeShards(nodes, Map.of(), shardCount);
+
+    List<List<Integer>> wide = createPlacement(nodes, shardCount, width);
+
+    assertThat(listWorkersOfCopies(wide)).isEqualTo(listWorkersOfCopies(narrow));
+    IntSummaryStatistics peerCounts =
+        IntStream.range(0, nodeCount)
+            .map(
+                nodeId ->
+                    (int)
+                            wide.stream()
+                                .filter(copies -> copies.contains(nodeId))
+                                .flatMap(List::stream)
+                                .distinct()
+                                .count()
+                        - 1)
+            .summaryStatistics();
+    assertThat(peerCounts.getMax()).isLessThanOrEqualTo(width);
+    assertThat(peerCounts.getAverage()).isGreaterThanOrEqualTo(minMeanPeerCount);
+  }
+
+  @Test
+  void widerPlacementSeparatesZonesOfAnySize() {
+    SplittableRandom random = new SplittableRandom(2);
+    for (int round = 0; round < 500; round++) {
+      int zoneCount = random.nextInt(1, 7);
+      List<NodeInfo> nodes =
+          IntStream.range(0, random.nextInt(3, 30))
+              .mapToObj(id -> new NodeInfo(id, "z" + random.nextInt(zoneCount), "host", 1, false))
+              .toList();
+      int expectedZoneCount = (int) nodes.stream().map(NodeInfo::zone).distinct().limit(3).count();
+      for (List<Integer> copies : createPlacement(nodes, random.nextInt(1, 100), 4 << round % 2)) {
+        assertThat(copies).hasSize(3).doesNotHaveDuplicates();
+        assertThat(copies.stream().map(id -> nodes.get(id).zone()).distinct())
+            .hasSize(expectedZoneCount);
+      }
+    }
+  }
+
+  private static List<List<Integer>> createPlacement(
+      List<NodeInfo> nodes, int shardCount, int width) {
+    InMemoryMetadataService service = new InMemoryMetadataService(nodes);
+    service
+        .submit(
+            ClusterSettings.createCommand(
+                service.getCurrent(), "placement_width", Integer.toString(width)))
+        .join();
+    return service.createDatabase("db", shardCount).placement();
+  }
+
+  /** Returns one element for each copy, in ascending order, that identifies one of 4 workers. */
+  private static List<Integer> listWorkersOfCopies(List<List<Integer>> placement) {
+    return IntStream.range(0, placement.size())
+        .boxed()
+        .flatMap(shard -> placement.get(shard).stream().map(nodeId -> 4 * nodeId + shard % 4))
+        .sorted()
+        .toList();
   }
 
   @Test

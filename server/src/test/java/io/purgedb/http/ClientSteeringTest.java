@@ -90,7 +90,15 @@ class ClientSteeringTest extends HttpServerTestBase {
 
   private static ClusterLoad createLoad(int weight, boolean isReturning) {
     LoadReport report =
-        new LoadReport(new LoadReport.Delays(0, 0, 0), null, weight, 0, isReturning, 10, 0);
+        new LoadReport(
+            new LoadReport.Delays(0, 0, 0),
+            LoadReport.QueryLoad.IDLE,
+            null,
+            weight,
+            0,
+            isReturning,
+            10,
+            0);
     return new ClusterLoad(0, Map.of(0, report), true);
   }
 }

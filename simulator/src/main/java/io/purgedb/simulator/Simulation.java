@@ -51,7 +51,11 @@ public final class Simulation {
 
   /** Runs random requests under random faults, and then {@link #checkConvergence}. */
   public static Simulation runRandom(long seed, @Nullable Consumer<String> traceOutput) {
-    Simulation simulation = new Simulation(seed, ClusterConfig::createRandom, traceOutput);
+    return runRandom(new Simulation(seed, ClusterConfig::createRandom, traceOutput), seed);
+  }
+
+  /** As the other overload, on a new {@code simulation} with that {@code seed}. */
+  public static Simulation runRandom(Simulation simulation, long seed) {
     FaultInjector faults = new FaultInjector(simulation.cluster);
     Workload workload = new Workload(simulation.cluster, simulation.history, simulation.client);
     if (seed % SEQUENTIAL_SEED_PERIOD == 0) {

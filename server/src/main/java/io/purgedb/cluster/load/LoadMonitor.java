@@ -5,6 +5,7 @@ import io.purgedb.cluster.ClusterSettings;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.load.DelayWindow.Means;
 import io.purgedb.cluster.load.LoadReport.Delays;
+import io.purgedb.cluster.load.LoadReport.QueryLoad;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.EventLoop;
@@ -143,6 +144,7 @@ public final class LoadMonitor {
         new WeightController.LocalState(
             selectDelays(loopMeans, Means::sustainedMicros),
             selectDelays(loopMeans, Means::peakMicros),
+            combineQueryLoads(sources.probes()),
             sources.getConnectionCount().getAsInt(),
             sources.isWarmingUp().getAsBoolean(),
             ClusterSettings.read(metadata).steering() == ClusterSettings.Steering.ON);
@@ -174,6 +176,14 @@ public final class LoadMonitor {
         (int) loopMeans.stream().mapToInt(getMicros).average().orElseThrow(),
         getMicros.applyAsInt(syncDelay.computeMeans()),
         getMicros.applyAsInt(roundTrip.computeMeans()));
+  }
+
+  /** A global query needs every worker, so the busiest one limits the node. */
+  private static QueryLoad combineQueryLoads(List<WorkerProbe> probes) {
+    List<QueryLoad> loads = probes.stream().map(WorkerProbe::getQueryLoad).toList();
+    return new QueryLoad(
+        (int) loads.stream().mapToInt(QueryLoad::latencyMicros).average().orElseThrow(),
+        (float) loads.stream().mapToDouble(QueryLoad::spareShare).min().orElseThrow());
   }
 
   private void logChange(LoadReport report) {

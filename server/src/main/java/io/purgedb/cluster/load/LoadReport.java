@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record LoadReport(
     Delays delays,
+    QueryLoad queryLoad,
     @Nullable Resource slowResource,
     int weight,
     float steeringPriority,
@@ -51,11 +52,34 @@ public record LoadReport(
     }
   }
 
+  /**
+   * How well a node would serve a further query.
+   *
+   * @param latencyMicros the recent time from the arrival of a query to its answer
+   * @param spareShare the share of the workers' time that reads and writes leave, from 0 to 1
+   */
+  public record QueryLoad(int latencyMicros, float spareShare) {
+    public static final QueryLoad IDLE = new QueryLoad(0, 1);
+
+    /** This latency quarters the capacity. Much shorter ones hardly count. */
+    private static final double REFERENCE_LATENCY_MICROS = 40_000;
+
+    private static final double MIN_SPARE_SHARE = 0.05;
+
+    /** Returns a positive number, to which the node's share of queries should be proportional. */
+    public double computeCapacity() {
+      double slowdown = 1 + latencyMicros / REFERENCE_LATENCY_MICROS;
+      return Math.max(MIN_SPARE_SHARE, spareShare) / (slowdown * slowdown);
+    }
+  }
+
   private static void write(ByteBuf buffer, LoadReport report) {
     buffer
         .writeInt(report.delays.loopMicros)
         .writeInt(report.delays.syncMicros)
         .writeInt(report.delays.roundTripMicros)
+        .writeInt(report.queryLoad.latencyMicros)
+        .writeFloat(report.queryLoad.spareShare)
         .writeByte(
             switch (report.slowResource) {
               case null -> 0;
@@ -73,6 +97,7 @@ public record LoadReport(
   private static LoadReport read(ByteBuf buffer) {
     return new LoadReport(
         new Delays(buffer.readInt(), buffer.readInt(), buffer.readInt()),
+        new QueryLoad(buffer.readInt(), buffer.readFloat()),
         switch (buffer.readByte()) {
           case 1 -> Resource.CPU;
           case 2 -> Resource.DISK;

@@ -67,6 +67,7 @@ final class WeightController {
   record LocalState(
       Delays sustainedDelays,
       Delays peakDelays,
+      LoadReport.QueryLoad queryLoad,
       int connectionCount,
       boolean isWarmingUp,
       boolean maySteer) {}
@@ -121,6 +122,7 @@ final class WeightController {
     boolean appliesRamp = hasRamp && local.maySteer();
     return new LoadReport(
         local.peakDelays(),
+        local.queryLoad(),
         isSlow ? slowness.resource() : null,
         appliesRamp
             ? Math.clamp(FULL_WEIGHT * elapsedNanos / rampNanos, MIN_WEIGHT, FULL_WEIGHT)

@@ -11,14 +11,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Assigns shards to nodes. A shard goes to its preferred copy, else to the local copy, else to that
  * in the local zone, else to the node that holds most of the unassigned shards (a greedy set
- * cover). A node that is not responsive is chosen only for a shard that has no other candidate.
+ * cover). The {@link LoadBalance} may then move a shard without a preferred copy. A node that is
+ * not responsive is chosen only for a shard that has no other candidate.
  */
 final class CopySelector {
   private final int localNodeId;
   private final IntPredicate isResponsive;
   private final IntPredicate isInLocalZone;
+  private final LoadBalance balance;
 
-  CopySelector(int localNodeId, IntPredicate isResponsive, IntPredicate isInLocalZone) {
+  CopySelector(
+      int localNodeId, IntPredicate isResponsive, IntPredicate isInLocalZone, LoadBalance balance) {
+    this.balance = balance;
     this.isInLocalZone = isInLocalZone;
     this.localNodeId = localNodeId;
     this.isResponsive = isResponsive;
@@ -58,6 +62,28 @@ final class CopySelector {
       assignment.computeIfAbsent(nodeId, _ -> new BitSet()).or(covered);
       candidates.values().forEach(remaining -> remaining.andNot(covered));
       candidates.values().removeIf(BitSet::isEmpty);
+    }
+    return balance.hasReports()
+        ? balanceLoad(assignment, placement, getPreferredCopy, excludedNodes)
+        : assignment;
+  }
+
+  private Int2ObjectMap<BitSet> balanceLoad(
+      Int2ObjectMap<BitSet> nearest,
+      List<List<Integer>> placement,
+      IntUnaryOperator getPreferredCopy,
+      BitSet excludedNodes) {
+    Int2ObjectMap<BitSet> assignment = new Int2ObjectLinkedOpenHashMap<>(nearest.size());
+    IntPredicate isAvailable = nodeId -> isAvailable(nodeId, excludedNodes);
+    for (Int2ObjectMap.Entry<BitSet> entry : nearest.int2ObjectEntrySet()) {
+      BitSet shards = entry.getValue();
+      for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+        int nodeId =
+            getPreferredCopy.applyAsInt(shard) < 0
+                ? balance.selectNode(entry.getIntKey(), placement.get(shard), isAvailable)
+                : entry.getIntKey();
+        addShard(assignment, nodeId, shard);
+      }
     }
     return assignment;
   }

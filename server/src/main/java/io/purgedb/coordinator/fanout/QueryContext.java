@@ -25,6 +25,9 @@ public final class QueryContext {
    */
   volatile @Nullable BitSet avoidedNodes;
 
+  /** Set before {@link #avoidedNodes}, and kept for the same reason. */
+  volatile LoadBalance balance = LoadBalance.NONE;
+
   /** Any thread may call the arguments. */
   public QueryContext(Runnable checkNotCancelled, BooleanSupplier isSheddable) {
     this.checkNotCancelled = checkNotCancelled;

@@ -1,9 +1,12 @@
 package io.purgedb.coordinator.fanout;
 
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.ClusterSettings;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexArbiter;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
+import io.purgedb.cluster.load.ClusterLoad;
 import io.purgedb.index.IndexManager;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.sync.Barrier;
@@ -55,6 +58,7 @@ public final class QueryWorker {
   private static final int MAX_NODE_COUNT_WITHOUT_NOTICES = 3;
 
   private final EventLoop loop;
+  private final MetadataService metadata;
   private final int localNodeId;
   private final ShardRouter router;
   private final ShardResponder responder;
@@ -73,6 +77,7 @@ public final class QueryWorker {
     Barrier barrier = replication.getBarrier();
     ChangeCursors cursors = replication;
     this.loop = loop;
+    this.metadata = metadata;
     this.localNodeId = rpc.getLocalNodeId();
     this.router =
         new ShardRouter(
@@ -141,6 +146,15 @@ public final class QueryWorker {
     NodeInfo local = nodes.get(localNodeId);
     NodeInfo other = nodes.get(nodeId);
     return local != null && other != null && local.sharesZoneWith(other);
+  }
+
+  /** Only the nodes that send backlog notices measure their queries. */
+  public void applyLoad(ClusterLoad load) {
+    ClusterMetadata state = metadata.getCurrent();
+    boolean routesByLoad =
+        state.nodes().size() > MAX_NODE_COUNT_WITHOUT_NOTICES
+            && ClusterSettings.read(state).queryRouting() == ClusterSettings.QueryRouting.LOAD;
+    router.setLoad(routesByLoad ? load : ClusterLoad.UNKNOWN);
   }
 
   public EventLoop getLoop() {

@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.fanout;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.load.ClusterLoad;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Backoff;
 import io.purgedb.runtime.EventLoop;
@@ -81,6 +82,8 @@ public final class ShardRouter {
   /** By node id; see {@link #PREFERRED_COPY_GRACE_NANOS}. */
   private final Map<Integer, Long> graceEndNanos = new HashMap<>();
 
+  private volatile ClusterLoad load = ClusterLoad.UNKNOWN;
+
   /** {@code refreshDatabase} returns the current state of a database, for each attempt. */
   public ShardRouter(
       EventLoop loop,
@@ -92,6 +95,11 @@ public final class ShardRouter {
     this.rpc = rpc;
     this.isInLocalZone = isInLocalZone;
     health = new PeerHealth(rpc, HedgePolicy.createFixed(CHECK_PERIOD));
+  }
+
+  /** Sets the reports by which new requests select their copies. Thread-safe. */
+  public void setLoad(ClusterLoad load) {
+    this.load = load;
   }
 
   /** Returns answers whose shards partition those of {@code query}, or fails with status 503. */
@@ -163,6 +171,10 @@ public final class ShardRouter {
         return result;
       }
       BitSet admittedAvoidedNodes = context.avoidedNodes;
+      ClusterLoad currentLoad = load;
+      if (admittedAvoidedNodes == null && !currentLoad.reports().isEmpty()) {
+        context.balance = new LoadBalance(currentLoad, loop.getRandom().nextLong());
+      }
       BitSet avoidedNodes =
           admittedAvoidedNodes != null
               ? admittedAvoidedNodes
@@ -297,7 +309,8 @@ public final class ShardRouter {
                       && (affinity == CopyAffinity.STRONG
                           || !rpc.hasJustReturned(nodeId, startNanos))
                       && !(isSlow(nodeId) && health.isAvoided(nodeId, startNanos)),
-              isInLocalZone);
+              isInLocalZone,
+              affinity == CopyAffinity.NONE ? execution.context.balance : LoadBalance.NONE);
     }
 
     boolean isSlow(int nodeId) {

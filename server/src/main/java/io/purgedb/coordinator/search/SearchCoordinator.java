@@ -192,7 +192,7 @@ public final class SearchCoordinator {
       throw DatabaseException.createUnavailable("The matching documents keep changing.");
     }
     boolean isOneReplicaSet =
-        database.placement().getFirst().containsAll(database.placement().getLast());
+        database.placement().stream().allMatch(database.placement().getFirst()::containsAll);
     int shardCount = options.partition() == null ? database.getShardCount() : 1;
     // Spare rows replace those that stop matching before they are loaded.
     int limit = rowLimit + (roundCount > 2 ? rowLimit / 4 + roundCount : 0);

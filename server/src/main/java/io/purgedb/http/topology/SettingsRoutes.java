@@ -46,9 +46,7 @@ public final class SettingsRoutes {
             .map(
                 change ->
                     ClusterSettings.createCommand(
-                        state,
-                        change.getKey(),
-                        change.getValue().stringValue(change.getValue().toString())))
+                        state, change.getKey(), change.getValue().toString()))
             .toList();
     CompletableFuture<ClusterMetadata> result = CompletableFuture.completedFuture(state);
     for (MetadataCommand command : commands) {

@@ -1,5 +1,6 @@
 package io.purgedb.replication.quorum;
 
+import io.purgedb.cluster.ClusterSettings;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.UnresolvedPurges;
@@ -26,11 +27,17 @@ public final class DocumentReader {
 
   private final QuorumContext context;
   private final LocalCopies copies;
+  private boolean forwardsReads = true;
 
   public DocumentReader(QuorumContext context, LocalCopies copies) {
     this.context = context;
     this.copies = copies;
     context.rpc().register(ForwardedRead.METHOD, this::serveForwardedRead);
+  }
+
+  /** Both modes need the same two answers, each produced after the read has started. */
+  public void setReadMode(ClusterSettings.ReadMode mode) {
+    forwardsReads = mode == ClusterSettings.ReadMode.FORWARD;
   }
 
   /** Returns a state that is durable on a quorum and reflects every edit saved before the call. */
@@ -48,7 +55,7 @@ public final class DocumentReader {
       boolean needsFullHistory,
       Callback<Document> callback) {
     Request request = new Request(replicaSet.getShard(), key, id, needsFullHistory);
-    if (!replicaSet.hasLocalCopy() && replicaSet.getCopyCount() > 1) {
+    if (forwardsReads && !replicaSet.hasLocalCopy() && replicaSet.getCopyCount() > 1) {
       long nowNanos = context.loop().getNanos();
       int[] order = replicaSet.getLocalFirstOrder(context.getForwardingHealth(), nowNanos);
       if (replicaSet.isUsable(order[0])) {

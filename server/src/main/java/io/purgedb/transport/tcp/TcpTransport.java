@@ -50,7 +50,8 @@ public final class TcpTransport {
   private final Map<Integer, Lane> lanesByIndex = new ConcurrentHashMap<>();
 
   private final PeerAddresses peerAddresses = new PeerAddresses();
-  private volatile boolean isRequestLaneShared;
+  private volatile boolean isLargeCluster;
+  private volatile boolean sharesConnections = true;
 
   public TcpTransport(
       int nodeId,
@@ -91,7 +92,12 @@ public final class TcpTransport {
    */
   public void setAddresses(Map<Integer, InetSocketAddress> addresses) {
     peerAddresses.setAddresses(addresses);
-    isRequestLaneShared = addresses.size() > MAX_UNSHARED_NODE_COUNT;
+    isLargeCluster = addresses.size() > MAX_UNSHARED_NODE_COUNT;
+  }
+
+  /** Sets whether the workers of a large cluster send on shared lanes. All lanes still receive. */
+  public void setSharesConnections(boolean sharesConnections) {
+    this.sharesConnections = sharesConnections;
   }
 
   /**
@@ -187,7 +193,7 @@ public final class TcpTransport {
     if (isLarge || workClass == WorkClass.CATCH_UP || workClass == WorkClass.MAINTENANCE) {
       return BACKGROUND_LANE;
     }
-    return isRequestLaneShared ? REQUEST_LANE : FIRST_WORKER_LANE + channelIndex;
+    return isLargeCluster && sharesConnections ? REQUEST_LANE : FIRST_WORKER_LANE + channelIndex;
   }
 
   long countSocketWrites() {

@@ -16,6 +16,7 @@ import io.purgedb.testing.Scheduler;
 import io.purgedb.testing.SimulatedEventLoop;
 import io.purgedb.testing.SimulatedNetwork;
 import io.purgedb.testing.SimulatedProcess;
+import io.purgedb.transport.QueryQueueMeter;
 import io.purgedb.transport.Rpc;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,7 +52,9 @@ class LoadMonitorTest {
       Rpc rpc = new Rpc(loop, network.createEndpoint(nodeId, 0, loop));
       monitor = new LoadMonitor(loop, rpc, metadata::getCurrent);
       monitor.startReports(
-          List.of(new WorkerProbe(process.createLoop(), () -> syncDelay.toNanos())),
+          List.of(
+              new WorkerProbe(
+                  process.createLoop(), new QueryQueueMeter(), () -> syncDelay.toNanos())),
           () -> 0,
           () -> false);
       runPausePeriod();
@@ -217,7 +220,9 @@ class LoadMonitorTest {
     nodes.get(0).setPauses(30, 40);
     scheduler.runFor(DETECTION_TIME);
 
-    metadata.submit(ClusterSettings.createCommand(metadata.getCurrent(), "steering", "off")).join();
+    metadata
+        .submit(ClusterSettings.createCommand(metadata.getCurrent(), "steering", "\"off\""))
+        .join();
     scheduler.runFor(ofMillis(200));
 
     assertThat(listSteeringNodeIds()).isEmpty();

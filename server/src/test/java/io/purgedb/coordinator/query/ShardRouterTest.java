@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.cluster.load.ClusterLoad;
+import io.purgedb.cluster.load.LoadReport;
+import io.purgedb.cluster.load.LoadReport.QueryLoad;
+import io.purgedb.coordinator.fanout.QueryContext;
 import io.purgedb.coordinator.fanout.ShardRouter;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.shard.ShardMethod;
@@ -93,6 +97,51 @@ class ShardRouterTest {
       zoneNodeIds.clear();
       zoneNodeIds.add(nodeId);
       assertThat(routeAll(_ -> ShardQuery.ANY_COPY)).containsEntry(shard, nodeId);
+    }
+  }
+
+  @Test
+  void loadedCopyGetsQueriesInProportionToItsCapacity() {
+    List<Integer> nodeIds = database.placement().get(0);
+    // The capacities are 0.25, 1 and 0.5.
+    setQueryLoads(
+        Map.of(
+            nodeIds.get(0), new QueryLoad(40_000, 1),
+            nodeIds.get(1), new QueryLoad(0, 1),
+            nodeIds.get(2), new QueryLoad(0, 0.5f)));
+    assertThat(nodeIds.get(0)).isZero();
+
+    int[] counts = new int[CLUSTER_SIZE];
+    for (int count = 0; count < 1000; count++) {
+      counts[routeRequest(_ -> ShardQuery.ANY_COPY).get(0)]++;
+    }
+
+    assertThat(counts[0]).isBetween(420, 530);
+    assertThat(counts[nodeIds.get(1)]).isEqualTo(1000 - counts[0]);
+    assertThat(routeRequest(_ -> 0)).containsEntry(0, 0);
+  }
+
+  @Test
+  void similarLoadsChangeNoRoute() {
+    Map<Integer, Integer> expected = routeAll(_ -> ShardQuery.ANY_COPY);
+
+    setQueryLoads(Map.of(0, new QueryLoad(2_000, 1), 4, new QueryLoad(0, 0.9f)));
+
+    for (int count = 0; count < 100; count++) {
+      assertThat(routeRequest(_ -> ShardQuery.ANY_COPY)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void roundsOfOneRequestUseTheSameCopies() {
+    for (int count = 0; count < 50; count++) {
+      QueryContext context = new QueryContext(() -> {}, () -> true);
+      setQueryLoads(Map.of(0, new QueryLoad(40_000, 1)));
+      Map<Integer, Integer> firstRound = routeAll(_ -> ShardQuery.ANY_COPY, context);
+
+      setQueryLoads(Map.of());
+
+      assertThat(routeAll(_ -> ShardQuery.ANY_COPY, context)).isEqualTo(firstRound);
     }
   }
 
@@ -267,10 +316,15 @@ class ShardRouterTest {
   }
 
   private CompletableFuture<List<Answer<Integer>>> startQuery(IntUnaryOperator getPreferredCopy) {
+    return startQuery(getPreferredCopy, QueryContext.INTERNAL);
+  }
+
+  private CompletableFuture<List<Answer<Integer>>> startQuery(
+      IntUnaryOperator getPreferredCopy, QueryContext context) {
     BitSet shards = ShardQuery.getAllShards(database);
     ShardQuery<Integer, Integer> query =
         new ShardQuery<>(database, METHOD, shards, _ -> 0, getPreferredCopy);
-    return CompletableFuture.supplyAsync(() -> router.route(query), routerLoop)
+    return CompletableFuture.supplyAsync(() -> router.route(query, context), routerLoop)
         .thenCompose(future -> future);
   }
 
@@ -282,8 +336,27 @@ class ShardRouterTest {
 
   /** Returns the node that answered each shard, and asserts that exactly one did. */
   private Map<Integer, Integer> routeAll(IntUnaryOperator getPreferredCopy) {
+    return routeAll(getPreferredCopy, QueryContext.INTERNAL);
+  }
+
+  private Map<Integer, Integer> routeRequest(IntUnaryOperator getPreferredCopy) {
+    return routeAll(getPreferredCopy, new QueryContext(() -> {}, () -> false));
+  }
+
+  /** The other nodes report that they are idle. */
+  private void setQueryLoads(Map<Integer, QueryLoad> loadsByNodeId) {
+    Map<Integer, LoadReport> reports = new TreeMap<>();
+    for (int nodeId = 0; nodeId < CLUSTER_SIZE; nodeId++) {
+      QueryLoad load = loadsByNodeId.getOrDefault(nodeId, QueryLoad.IDLE);
+      reports.put(
+          nodeId, new LoadReport(new LoadReport.Delays(0, 0, 0), load, null, 100, 0, false, 0, 0));
+    }
+    router.setLoad(new ClusterLoad(0, reports, true));
+  }
+
+  private Map<Integer, Integer> routeAll(IntUnaryOperator getPreferredCopy, QueryContext context) {
     Map<Integer, Integer> nodeIdsByShard = new TreeMap<>();
-    for (Answer<Integer> answer : scheduler.await(startQuery(getPreferredCopy))) {
+    for (Answer<Integer> answer : scheduler.await(startQuery(getPreferredCopy, context))) {
       answer.shards().stream()
           .forEach(
               shard -> {

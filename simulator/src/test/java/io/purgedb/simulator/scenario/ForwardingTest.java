@@ -3,7 +3,10 @@ package io.purgedb.simulator.scenario;
 import static io.purgedb.simulator.scenario.Scenario.createPurge;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.ClusterSettings;
+import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.coordinator.document.WriteRouting;
+import io.purgedb.simulator.Simulation;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
@@ -11,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Document requests through a node that holds no copy of their shard. */
 class ForwardingTest {
@@ -88,6 +92,47 @@ class ForwardingTest {
       assertThat(scenario.readLeaves(coordinator)).containsExactly(revision);
       scenario.runForSeconds(1);
     }
+  }
+
+  @SeededTest
+  void directReadTakesOneRoundTripAndReturnsNoPurgedRevisionOfTheNearestCopy(long seed) {
+    startCluster(seed);
+    selectDirectReads(scenario.simulation);
+    scenario.runForSeconds(1);
+    scenario.network.setLatency(Duration.ofMillis(2));
+    long startNanos = scenario.scheduler.getNanos();
+    assertThat(scenario.readLeaves(coordinator)).containsExactly(revision);
+    Duration simulatedLatency = Duration.ofNanos(scenario.scheduler.getNanos() - startNanos);
+    assertThat(simulatedLatency).isLessThan(Duration.ofMillis(8));
+
+    others.forEach(other -> scenario.network.block(nearest.id, other.id));
+    scenario.saveEdit(others.getFirst(), createPurge(revision));
+
+    assertThat(scenario.readLeaves(coordinator)).isEmpty();
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void invariantsHoldWithDirectReadsUnderRandomFaults(long seed) {
+    Simulation simulation =
+        new Simulation(
+            seed,
+            random ->
+                Stream.generate(() -> ClusterConfig.createRandom(random))
+                    .filter(config -> config.nodeCount() > 3)
+                    .findFirst()
+                    .orElseThrow(),
+            null);
+    selectDirectReads(simulation);
+
+    Simulation.runRandom(simulation, seed);
+  }
+
+  private static void selectDirectReads(Simulation simulation) {
+    InMemoryMetadataService metadata = simulation.cluster.metadata;
+    metadata
+        .submit(ClusterSettings.createCommand(metadata.getCurrent(), "read_mode", "\"direct\""))
+        .join();
   }
 
   private void startCluster(long seed) {

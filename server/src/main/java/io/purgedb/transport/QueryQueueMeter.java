@@ -1,0 +1,42 @@
+package io.purgedb.transport;
+
+/**
+ * Estimates how long a new query stays on one worker, from its arrival to its answer. By Little's
+ * law that is the time that all queries were pending, divided by their number. Unlike the latency
+ * of past answers, it rises while nothing is answered.
+ */
+public final class QueryQueueMeter {
+  private static final double TIME_CONSTANT_NANOS = 300e6;
+
+  private int pendingCount;
+  private long lastUpdateNanos;
+
+  // Both decay exponentially, and are as of lastUpdateNanos.
+  private double pendingNanos;
+  private double finishedCount;
+
+  void recordArrival(long nowNanos) {
+    advanceTo(nowNanos);
+    pendingCount++;
+  }
+
+  void recordDeparture(long nowNanos) {
+    advanceTo(nowNanos);
+    pendingCount--;
+    finishedCount++;
+  }
+
+  /** The estimate falls to 0 without queries, so an avoided node gets some again. */
+  public long estimateLatencyNanos(long nowNanos) {
+    advanceTo(nowNanos);
+    return (long) (pendingNanos / Math.max(1, finishedCount));
+  }
+
+  private void advanceTo(long nowNanos) {
+    double decay =
+        StrictMath.exp(-Math.abs((double) (nowNanos - lastUpdateNanos)) / TIME_CONSTANT_NANOS);
+    pendingNanos = pendingNanos * decay + pendingCount * TIME_CONSTANT_NANOS * (1 - decay);
+    finishedCount *= decay;
+    lastUpdateNanos = nowNanos;
+  }
+}
