@@ -7,7 +7,10 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.ShardId;
+import io.purgedb.replication.bulk.RecordReceiver;
+import io.purgedb.replication.bulk.RecordSender;
 import io.purgedb.replication.chunk.ChunkClient;
 import io.purgedb.replication.chunk.ChunkMaintenance;
 import io.purgedb.replication.chunk.ChunkReplica;
@@ -107,6 +110,7 @@ public final class Replication implements ChangeCursors {
   private final SyncDelayMonitor syncDelay;
   private final RedundancyMonitor redundancy;
   private final int maxCatchUpRate;
+  private final RecordReceiver recordReceiver;
   private final AntiEntropy antiEntropy;
   private final CopyRecovery recovery;
   private final BarrierService barrier;
@@ -146,7 +150,13 @@ public final class Replication implements ChangeCursors {
     restoreProtocol = new RestoreProtocol(context, store, copies, writer, editGate);
     syncDelay = new SyncDelayMonitor(loop, store);
     maxCatchUpRate = config.maxCatchUpRate();
-    SyncTarget target = new SyncTarget(context, writer, config);
+    recordReceiver =
+        new RecordReceiver(
+            rpc,
+            writer,
+            config,
+            () -> metadataService.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_7));
+    SyncTarget target = new SyncTarget(context, writer, recordReceiver, config);
     antiEntropy = new AntiEntropy(context, copies, target, syncDelay, periodNanos);
     redundancy = new RedundancyMonitor(loop.getTaskScheduler(), antiEntropy, copies);
     loop.scheduleRepeatedly(periodNanos, redundancy::takeSample);
@@ -169,6 +179,7 @@ public final class Replication implements ChangeCursors {
     admissionServices = new EditAdmission.Services(context, writer, locks, stamps);
     new QuorumReplica(context, copies, writer, locks, stamps, editGate).registerMethods(rpc);
     new SyncSource(loop, store, copies, writer, syncDelay, antiEntropy).registerMethods(rpc);
+    new RecordSender(loop, copies).registerMethods(rpc);
     new PrepareReplica(copies, writer, barrier).registerMethods(rpc);
     new ConfirmationReplica(context, copies, writer).registerMethods(rpc);
     new ChunkReplica(copies, writer).registerMethods(rpc);
@@ -217,6 +228,10 @@ public final class Replication implements ChangeCursors {
 
   public SyncProbe getSyncProbe() {
     return syncProbe;
+  }
+
+  public RecordReceiver getRecordReceiver() {
+    return recordReceiver;
   }
 
   public MoveDriver getMoveDriver() {

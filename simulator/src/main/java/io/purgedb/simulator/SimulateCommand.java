@@ -35,6 +35,9 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--holds", description = "Runs the workload of legal holds.")
   private boolean runsHolds;
 
+  @Option(names = "--transfers", description = "Runs rebuilds and moves under purges and orders.")
+  private boolean runsTransfers;
+
   @Option(names = "--seeds", description = "The number of seeds.")
   private long seedCount = 1000;
 
@@ -79,6 +82,9 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private WorkloadKind getWorkload() {
+    if (runsTransfers) {
+      return WorkloadKind.TRANSFERS;
+    }
     if (runsHolds) {
       return WorkloadKind.HOLDS;
     }

@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
 public enum WorkloadKind {
   DOCUMENTS,
   ORDERS,
-  HOLDS;
+  HOLDS,
+  TRANSFERS;
 
   /** {@code traceOutput} receives a line for each request, response and fault, unless null. */
   public SimulatedCluster runSeed(long seed, @Nullable Consumer<String> traceOutput) {
     return switch (this) {
       case DOCUMENTS -> Simulation.runRandom(seed, traceOutput).cluster;
       case ORDERS -> OrderSimulation.runRandom(seed, traceOutput);
+      case TRANSFERS -> OrderSimulation.runTransfers(seed, traceOutput);
       case HOLDS -> HoldSimulation.runRandom(seed, traceOutput);
     };
   }
@@ -28,7 +30,19 @@ public enum WorkloadKind {
   /** Returns the events that must occur in a batch of seeds. */
   Set<Event> getRequiredEvents() {
     if (this == DOCUMENTS) {
-      return EnumSet.complementOf(EnumSet.range(Event.ERASED_ORDER, Event.HELD_ORDER));
+      return EnumSet.complementOf(EnumSet.range(Event.ERASED_ORDER, Event.APPENDED_RECORD));
+    }
+    if (this == TRANSFERS) {
+      return EnumSet.of(
+          Event.RECORD_REQUEST,
+          Event.APPENDED_RECORD,
+          Event.EMPTY_DISK,
+          Event.MOVE,
+          Event.SAVED_PURGE,
+          Event.ERASED_ORDER,
+          Event.PROCESS_CRASH,
+          Event.POWER_LOSS,
+          Event.PARTITION);
     }
     if (this == HOLDS) {
       return EnumSet.range(Event.PLACED_HOLD, Event.HELD_ORDER);

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RandomSimulationTest {
   @ParameterizedTest
-  @CsvSource({"DOCUMENTS, 300", "ORDERS, 100", "HOLDS, 30"})
+  @CsvSource({"DOCUMENTS, 300", "ORDERS, 100", "HOLDS, 30", "TRANSFERS, 40"})
   void invariantsHoldAndEveryEventOccursInABatchOfSeeds(WorkloadKind workload, int seedCount) {
     SeedBatch batch = new SeedBatch(workload, 1, (_, _) -> {});
     batch.runSeeds(1, seedCount, Math.min(6, Runtime.getRuntime().availableProcessors()));

@@ -143,6 +143,11 @@ public final class ChunkTable {
             .anyMatch(id -> !hasChunk(store, document.key(), id));
   }
 
+  /** Returns false only if the copy holds no chunk of {@code owner}. */
+  public boolean mayHaveChunks(DocumentKey owner) {
+    return idsByHigh.containsKey(owner.high());
+  }
+
   public boolean hasChunk(DocumentKey owner, long chunkId) {
     return hasChunk(store, owner, chunkId);
   }

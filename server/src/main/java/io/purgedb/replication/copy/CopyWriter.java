@@ -15,6 +15,7 @@ import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
 import io.purgedb.rule.Term;
 import io.purgedb.runtime.Futures;
+import io.purgedb.storage.RecordBatch;
 import io.purgedb.storage.Store;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -383,6 +384,31 @@ public final class CopyWriter {
     }
     boolean isKnownId = id.length > 0 && !Arrays.equals(id, DROPPED_LEAF_ID);
     return merge(copy, incoming, isKnownId ? id : incoming.id(), policy, true, List.of());
+  }
+
+  /**
+   * Stores those records of {@code batch} that need no merge, and returns their keys in its order.
+   * The caller must know that the rules of {@code copy} leave them unchanged, and that they use no
+   * chunk. Only a recovering copy takes any, because it has promised no content stamp.
+   */
+  public List<DocumentKey> ingestRecords(ShardCopy copy, RecordBatch batch) {
+    checkActive(copy);
+    if (!copy.isRecovering() || !hasSpaceFor(batch)) {
+      return List.of();
+    }
+    return copy.unsyncedChanges.appendRecords(batch);
+  }
+
+  /** Returns the allocation that lets {@link #ingestRecords} store {@code batch}, or null. */
+  public @Nullable CompletableFuture<Void> allocateBatchSpace(RecordBatch batch) {
+    return hasSpaceFor(batch) || !store.hasSpaceForWrites() || store.isDiskFull()
+        ? null
+        : store.awaitAllocation(batch.estimateSizeBytes());
+  }
+
+  /** Only a merge knows which documents may use the disk reserve. */
+  private boolean hasSpaceFor(RecordBatch batch) {
+    return store.hasSpaceForWrites() && store.hasReadySpace(batch.estimateSizeBytes());
   }
 
   /**

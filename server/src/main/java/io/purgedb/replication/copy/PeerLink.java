@@ -202,7 +202,7 @@ public final class PeerLink {
     this.hasRelay = hasRelay;
   }
 
-  long getPendingCount() {
+  public long getPendingCount() {
     return pendingCount;
   }
 

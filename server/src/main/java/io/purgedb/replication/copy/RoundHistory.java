@@ -5,6 +5,9 @@ package io.purgedb.replication.copy;
  * that of {@code SyncTarget}, at the start of a round unless a name says otherwise.
  */
 public final class RoundHistory {
+  /** A step time that precedes that of every other link. */
+  private static final long REPEATED_STEP = -1;
+
   private boolean isInFlight;
   private long startRuleDigest;
   private long barrierLogicalTime;
@@ -13,6 +16,7 @@ public final class RoundHistory {
   private long responseLogicalTime;
   private long failureLogicalTime;
   private long stepLogicalTime;
+  private int repeatedStepCount;
   private long fullDiskRoundNanos = Long.MIN_VALUE;
   private long pullDurationNanos;
   private long retryAtNanos;
@@ -77,10 +81,18 @@ public final class RoundHistory {
   }
 
   public void recordStep(long logicalTime) {
+    repeatedStepCount = stepLogicalTime == REPEATED_STEP ? repeatedStepCount + 1 : 0;
     stepLogicalTime = logicalTime;
   }
 
-  /** Returns the logical time of the latest catch-up step, or 0. */
+  /** Gives this link the copy's next step too, at most {@code maxCount} times in a row. */
+  public void repeatStep(int maxCount) {
+    if (repeatedStepCount < maxCount) {
+      stepLogicalTime = REPEATED_STEP;
+    }
+  }
+
+  /** Returns a time by which the links of a copy take catch-up steps, the earliest first. */
   public long getStepLogicalTime() {
     return stepLogicalTime;
   }

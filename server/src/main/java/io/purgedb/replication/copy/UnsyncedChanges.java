@@ -1,7 +1,9 @@
 package io.purgedb.replication.copy;
 
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.RuleRecords;
+import io.purgedb.storage.RecordBatch;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class UnsyncedChanges {
   /** The sequences are those of the copy before the change. */
   private record Change(
-      long updateSequence, long purgeSequence, SyncedState.ReplacedState replaced) {}
+      long updateSequence, long purgeSequence, SyncedState.@Nullable ReplacedState replaced) {}
 
   private final ShardStore store;
   private final Runnable changeListener;
@@ -45,7 +47,21 @@ public final class UnsyncedChanges {
             // Peers never compare the digest of a rule, which is no document.
             RuleRecords.isRule(previous) ? Document.ABSENT_DIGEST : previous.computeDigest());
     store.put(previous, next, id, requiresErasure);
-    changes.add(new Change(updateSequence, purgeSequence, replaced));
+    addChange(new Change(updateSequence, purgeSequence, replaced), onSync);
+  }
+
+  /** Calls {@link ShardStore#appendRecordBatch}, which replaces no state. */
+  List<DocumentKey> appendRecords(RecordBatch batch) {
+    Change change = new Change(store.getUpdateSequence(), store.getPurgeLog().getSequence(), null);
+    List<DocumentKey> appendedKeys = store.appendRecordBatch(batch);
+    if (!appendedKeys.isEmpty()) {
+      addChange(change, () -> {});
+    }
+    return appendedKeys;
+  }
+
+  private void addChange(Change change, Runnable onSync) {
+    changes.add(change);
     store
         .awaitSync()
         .thenRun(
@@ -69,7 +85,8 @@ public final class UnsyncedChanges {
     }
     List<SyncedState.ReplacedState> replacedStates = new ArrayList<>();
     for (Change change : changes) {
-      if (change.replaced.sequence() <= first.updateSequence
+      if (change.replaced != null
+          && change.replaced.sequence() <= first.updateSequence
           && change.replaced.digest() != Document.ABSENT_DIGEST) {
         replacedStates.add(change.replaced);
       }

@@ -1,6 +1,8 @@
 package io.purgedb.replication.sync;
 
 import io.purgedb.model.DocumentKey;
+import io.purgedb.replication.bulk.RecordReceiver;
+import io.purgedb.replication.bulk.TransferQueue;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.Incarnation;
 import io.purgedb.replication.copy.MergePolicy;
@@ -66,6 +68,8 @@ public final class SyncTarget {
   private final QuorumContext context;
   private final CopyWriter writer;
   private final DocumentPuller puller;
+  private final RecordReceiver receiver;
+  private final TransferQueue transferQueue;
   private final PurgeMerger purgeMerger;
   private final RecoveryPhases recoveryPhases;
   private final long nanosPerDocument;
@@ -74,9 +78,12 @@ public final class SyncTarget {
   private long logicalClock;
   private long nextFetchNanos;
 
-  public SyncTarget(QuorumContext context, CopyWriter writer, ReplicationConfig config) {
+  public SyncTarget(
+      QuorumContext context, CopyWriter writer, RecordReceiver receiver, ReplicationConfig config) {
     this.context = context;
     this.writer = writer;
+    this.receiver = receiver;
+    transferQueue = new TransferQueue(context.rpc(), config.syncBatchCount());
     puller = new DocumentPuller(context, writer);
     purgeMerger = new PurgeMerger(writer, puller);
     recoveryPhases =
@@ -136,6 +143,10 @@ public final class SyncTarget {
     private final List<PeerLink> links;
     private final int maxCount;
     private final boolean isCatchUp;
+
+    /** Whether this step only pulls purges, because other copies precede it in the queue. */
+    private final boolean isWaiting;
+
     private final Runnable onFinish;
     private final long logicalTime = incrementLogicalClock();
     private final int[] resetCounts;
@@ -156,6 +167,7 @@ public final class SyncTarget {
       this.links = links;
       this.maxCount = maxCount;
       this.isCatchUp = isCatchUp;
+      this.isWaiting = isCatchUp && transferQueue.isWaiting(links.getFirst().copy);
       this.onFinish = onFinish;
       this.resetCounts = new int[links.size()];
       this.pendingPartCount = links.size() + 1;
@@ -173,7 +185,7 @@ public final class SyncTarget {
           new PullRequest(
               positions,
               computeMaxPurgeCount(),
-              maxCount * (isCatchUp ? CATCH_UP_CHANGE_FACTOR : 1),
+              isWaiting ? 1 : maxCount * (isCatchUp ? CATCH_UP_CHANGE_FACTOR : 1),
               isCatchUp,
               session.getChangeVersion());
       context.handleOutcome(
@@ -385,20 +397,18 @@ public final class SyncTarget {
         deferToCatchUp(link, resetCount, page, false);
         return;
       }
+      if (isWaiting) {
+        link.rounds.delayStepsUntil(context.loop().getNanos() + RETRY_DELAY_NANOS);
+        deferToCatchUp(link, resetCount, page, false);
+        return;
+      }
       if (!isCatchUp && missingKeys.size() > getMaxRegularFetchCount()) {
         deferToCatchUp(link, resetCount, page, false);
         return;
       }
       Refetches.Snapshot refetches = link.copy.refetches.createSnapshot(link);
       context.handleOutcome(
-          puller.pullDocuments(
-              link,
-              refetches.keys().isEmpty()
-                  ? missingKeys
-                  : Stream.concat(missingKeys.stream(), refetches.keys().stream())
-                      .distinct()
-                      .toList(),
-              isCatchUp ? new MergePolicy(false, this::acquirePermits) : MergePolicy.DEFAULT),
+          fetchDocuments(link, missingKeys, refetches.keys()),
           isComplete -> {
             if (isComplete && link.getResetCount() == resetCount && link.copy.isActive()) {
               link.copy.refetches.removeKeys(link, refetches);
@@ -416,6 +426,33 @@ public final class SyncTarget {
               failLink(link);
             }
           });
+    }
+
+    /** Returns whether the copy now includes the source's state of each key of both lists. */
+    private CompletableFuture<Boolean> fetchDocuments(
+        PeerLink link, List<DocumentKey> missingKeys, List<DocumentKey> refetchedKeys) {
+      MergePolicy policy =
+          isCatchUp ? new MergePolicy(false, this::acquirePermits) : MergePolicy.DEFAULT;
+      return receiver
+          .transferRecords(link, missingKeys, policy)
+          .thenCompose(
+              keys -> {
+                if (isCatchUp) {
+                  transferQueue.recordStep(link, missingKeys.size() - keys.size(), keys.size());
+                }
+                return puller.pullDocuments(
+                    link,
+                    refetchedKeys.isEmpty()
+                        ? keys
+                        : Stream.concat(keys.stream(), refetchedKeys.stream()).distinct().toList(),
+                    policy);
+              })
+          .whenComplete(
+              (isComplete, failure) -> {
+                if (failure != null || !isComplete) {
+                  transferQueue.removeCopy(link.copy);
+                }
+              });
     }
 
     /** Ends the round with the purges of {@code page}. The next one lists its changes again. */

@@ -60,7 +60,9 @@ public final class Coverage {
     PLACED_HOLD,
     RELEASED_HOLD,
     EDIT_UNDER_HOLD,
-    HELD_ORDER
+    HELD_ORDER,
+    RECORD_REQUEST,
+    APPENDED_RECORD
   }
 
   private final Map<Event, Long> counts = new EnumMap<>(Event.class);

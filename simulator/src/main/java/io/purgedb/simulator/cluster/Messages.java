@@ -1,5 +1,9 @@
 package io.purgedb.simulator.cluster;
 
+import io.purgedb.replication.bulk.RecordProtocol;
+import io.purgedb.replication.copy.SyncProtocol;
+import java.nio.ByteBuffer;
+
 /** Classifies the messages of {@link io.purgedb.transport.Rpc}. */
 public final class Messages {
   private static final int PROPOSE_METHOD_ID = 1;
@@ -11,6 +15,21 @@ public final class Messages {
   /** Returns whether {@code message} starts a remote call. */
   public static boolean isRequest(byte[] message) {
     return message[0] == 0;
+  }
+
+  public static boolean isResponse(byte[] message) {
+    return message[0] == 1;
+  }
+
+  /** Returns the id that a request and its response have in common. */
+  public static long getCallId(byte[] message) {
+    return ByteBuffer.wrap(message).getLong(1);
+  }
+
+  /** Returns whether {@code message} fetches documents for anti-entropy, in either form. */
+  public static boolean isFetch(byte[] message) {
+    int methodId = getMethodId(message);
+    return methodId == SyncProtocol.FETCH.id() || methodId == RecordProtocol.FETCH_RECORDS.id();
   }
 
   /** Returns the id of the method that {@code message} calls, or -1 if it is no request. */

@@ -92,7 +92,10 @@ final class DocumentClient {
             isSaved ->
                 history.purges.add(
                     new OrderHistory.Purge(
-                        id, startTime, isSaved ? history.advanceTime() : NEVER)));
+                        id,
+                        edit instanceof Edit.PurgeAll,
+                        startTime,
+                        isSaved ? history.advanceTime() : NEVER)));
   }
 
   private static boolean isDefinite(DatabaseException error) {

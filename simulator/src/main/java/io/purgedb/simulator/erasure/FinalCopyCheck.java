@@ -30,7 +30,8 @@ record FinalCopyCheck(SimulatedCluster cluster, OrderHistory history, DocumentCl
   }
 
   /**
-   * No file may hold a write that matches an erased order, and that no release can have admitted.
+   * No file may hold a purged write, or one that matches an erased order and that no release can
+   * have admitted.
    */
   void checkErasedBytes() {
     awaitNoProblem("I15", ClusterConfig.ERASURE_DEADLINE, this::findLeak);
@@ -127,6 +128,9 @@ record FinalCopyCheck(SimulatedCluster cluster, OrderHistory history, DocumentCl
         write.content.isDeleted()
             || history.listWrites(write.documentId).stream()
                 .anyMatch(other -> write.equals(history.findParent(other)));
+    if (!node.isDeclaredLost() && history.isPurgedBefore(write, History.NEVER)) {
+      return true;
+    }
     return !node.isDeclaredLost()
         && !(mayBeSuperseded && node.mayHaveLostData())
         && history.orders.stream()

@@ -53,6 +53,10 @@ final class OrderContract {
     Response response = observation.response();
     checkCondition(!write.isRefused(), observation, "returns the refused " + write);
     checkCondition(
+        !history.isPurgedBefore(write, response.startTime()),
+        observation,
+        "returns the purged " + write);
+    checkCondition(
         row.leaf() == null || !row.leaf().isPending(), observation, "returns a pending leaf");
     checkCondition(
         !isSupersededBefore(write, response.startTime()),

@@ -118,7 +118,7 @@ final class OrderFaults {
             cluster.coverage.record(Event.INTERRUPTED_EDIT);
             cluster.nodes.forEach(node -> network.blockOneWay(holder.id, node.id));
           }
-          return Messages.getMethodId(message) != SyncProtocol.FETCH.id()
+          return !Messages.isFetch(message)
               && (!Messages.isProposal(message) || targetId == holder.id);
         });
     RecordedWrite write = workload.startUpdate(first, documentId, leaves, workload.createWord());
@@ -187,7 +187,7 @@ final class OrderFaults {
     network.delayMessagesUnless(
         (sourceId, targetId, message) -> {
           int methodId = Messages.getMethodId(message);
-          boolean isFetch = methodId == SyncProtocol.FETCH.id();
+          boolean isFetch = Messages.isFetch(message);
           int bitIndex = 2 * (sourceId * cluster.config.nodeCount() + targetId) + (isFetch ? 1 : 0);
           return (!isFetch && methodId != SyncProtocol.PULL.id()) || (mask >>> bitIndex & 1) == 0;
         },

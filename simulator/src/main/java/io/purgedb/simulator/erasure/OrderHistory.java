@@ -41,7 +41,7 @@ final class OrderHistory {
   record Count(Response response, @Nullable String patient, long documentCount) {}
 
   /** A {@code _purge}, which cannot take effect after {@code endTime}. */
-  record Purge(String documentId, long startTime, long endTime) {}
+  record Purge(String documentId, boolean namesAllRevisions, long startTime, long endTime) {}
 
   final List<RecordedOrder> orders = new ArrayList<>();
   final List<Observation> observations = new ArrayList<>();
@@ -96,6 +96,20 @@ final class OrderHistory {
   void addObservation(Observation observation) {
     observations.add(observation);
     observation.rows.forEach(row -> recordSaved(row.write, row.revision));
+  }
+
+  /**
+   * Returns whether a {@code "*"} purge that was saved before {@code time} covers {@code write}.
+   */
+  boolean isPurgedBefore(RecordedWrite write, long time) {
+    return !write.mayBeRepeated()
+        && purges.stream()
+            .anyMatch(
+                purge ->
+                    purge.namesAllRevisions
+                        && purge.documentId.equals(write.documentId)
+                        && write.endTime < purge.startTime
+                        && purge.endTime < time);
   }
 
   @Nullable RecordedWrite findParent(RecordedWrite write) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs orders and other requests under random faults, and checks the {@link OrderContract}. */
 public final class OrderSimulation {
   private static final int INTERRUPTED_ORDER_COUNT = 3;
+  private static final int TRANSFER_COUNT = 3;
   private static final int REQUEST_COUNT = 160;
   private static final Duration TIMEOUT = Duration.ofMinutes(15);
   private static final Duration SAMPLE_PERIOD = Duration.ofMillis(20);
@@ -56,6 +57,29 @@ public final class OrderSimulation {
     return simulation.cluster;
   }
 
+  /** As {@link #runRandom}, with {@link TransferFaults} instead of the other faults. */
+  public static SimulatedCluster runTransfers(long seed, @Nullable Consumer<String> traceOutput) {
+    OrderSimulation simulation = new OrderSimulation(seed, traceOutput);
+    simulation.runTransferWorkload();
+    simulation.checkFinalState();
+    return simulation.cluster;
+  }
+
+  private void runTransferWorkload() {
+    requests.awaitSuccess(() -> requests.createTextIndex(cluster.nodes.getFirst()));
+    OrderWorkload workload = new OrderWorkload(cluster, history, documents, orders);
+    for (int count = 0; count < TRANSFER_COUNT; count++) {
+      new TransferFaults(cluster, workload).runTransfer();
+      copies.awaitConvergence();
+      cluster.getCopies().stream()
+          .filter(
+              copy ->
+                  copy.worker().getReplication().getRecordReceiver().getAppendedRecordCount() > 0)
+          .forEach(_ -> cluster.coverage.record(Event.APPENDED_RECORD));
+    }
+    awaitResponses(workload);
+  }
+
   private void runWorkload() {
     requests.awaitSuccess(() -> requests.createTextIndex(cluster.nodes.getFirst()));
     sampleCopies();
@@ -72,6 +96,10 @@ public final class OrderSimulation {
     scheduler.runUntil(workload::hasSentAllRequests);
     faults.stop();
     hasStoppedFaults = true;
+    awaitResponses(workload);
+  }
+
+  private void awaitResponses(OrderWorkload workload) {
     if (!scheduler.tryRunUntil(() -> !workload.hasPendingRequest(), TIMEOUT)) {
       throw new InvariantViolation("I1", "after " + TIMEOUT, "a request has no response");
     }

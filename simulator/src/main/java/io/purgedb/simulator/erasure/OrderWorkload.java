@@ -162,6 +162,12 @@ final class OrderWorkload {
     trackRequest(sendQuery(node, write.documentId, write.patient));
   }
 
+  CompletableFuture<?> startPurge(SimulatedNode node, String id) {
+    CompletableFuture<?> purge = purgeDocument(node, id);
+    trackRequest(purge);
+    return purge;
+  }
+
   void startOrder(SimulatedNode node, String patient) {
     trackRequest(submitOrder(node, patient));
   }

@@ -24,6 +24,7 @@ public record SourceMutation(String name, String testName, List<Patch> patches) 
             CopyRuleMutations.MUTATIONS,
             RuleSyncMutations.MUTATIONS,
             NoticeMutations.MUTATIONS,
+            TransferMutations.MUTATIONS,
             HoldMutations.MUTATIONS,
             OrderMutations.MUTATIONS)
         .flatMap(List::stream)

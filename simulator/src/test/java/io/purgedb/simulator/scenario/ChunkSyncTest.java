@@ -1,5 +1,6 @@
 package io.purgedb.simulator.scenario;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.node.Worker;
 import io.purgedb.replication.copy.ChunkProtocol;
+import io.purgedb.replication.copy.ChunkTable;
 import io.purgedb.replication.copy.Incarnation;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.ReplicationConfig;
@@ -19,13 +21,19 @@ import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.Rpc;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
 
 /** Anti-entropy transfers a chunk only for a leaf that uses it. */
 class ChunkSyncTest extends AttachmentTestBase {
   private static final int MAX_RATE = 5;
+
+  /** Occurs in every chunk of the attachment "scan". */
+  private static final Pattern CHUNK_TEXT = Pattern.compile("can:\\d+>");
 
   @SeededTest
   void pageOmitsAChunkWhoseErasureIsUnsynced(long seed) {
@@ -130,6 +138,49 @@ class ChunkSyncTest extends AttachmentTestBase {
     awaitEqualCopies();
     assertThat(chunkCount.sum() * 1e9 / (scheduler.getNanos() - startNanos))
         .isBetween(1.0, 1.1 * MAX_RATE);
+  }
+
+  @SeededTest
+  void rebuiltCopyHasItsChunksWhenItServes(long seed) {
+    saveAttachment(seed);
+    assertThirdIsRebuiltWithItsChunks();
+  }
+
+  @SeededTest
+  void rebuiltCopyTakesTheChunksThatItsSourceHasLost(long seed) {
+    DocumentKey chunkKey = saveAttachment(seed);
+    Document owner = readOwner(first);
+    cluster.network.setFilter(RuleSyncFixture.rejectCalls(ChunkProtocol.READ, second, null));
+    for (Path path : second.disk.listAllFiles()) {
+      CHUNK_TEXT
+          .matcher(new String(second.disk.readAllBytes(path), ISO_8859_1))
+          .results()
+          .forEach(match -> second.disk.flipBit(path, match.start()));
+    }
+    for (long chunkId : Chunks.collectIds(owner)) {
+      assertThat(getStatus(loadOnSecond(Chunks.getKey(owner.key(), chunkId)))).isEqualTo(503);
+    }
+    scheduler.runFor(Duration.ofSeconds(3));
+    second.crashProcess();
+    second.start();
+    scheduler.runUntil(second::hasRecovered);
+    assertThat(Scenario.getCopy(second).store().getDigest(chunkKey)).isZero();
+
+    cluster.network.delayMessagesUnless(
+        RuleSyncFixture.rejectCalls(SyncProtocol.FETCH, third, first), Duration.ofSeconds(2));
+    assertThirdIsRebuiltWithItsChunks();
+  }
+
+  private CompletableFuture<Document> loadOnSecond(DocumentKey key) {
+    return second.call(() -> Scenario.getCopy(second).store().load(key, true));
+  }
+
+  private void assertThirdIsRebuiltWithItsChunks() {
+    Document owner = readOwner(first);
+    third.eraseDisk();
+    third.start();
+    scheduler.runUntil(third::hasRecovered);
+    assertThat(ChunkTable.lacksChunk(Scenario.getCopy(third).store(), owner)).isFalse();
   }
 
   /** Returns the key of the first chunk. */

@@ -2,8 +2,8 @@ package io.purgedb.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.simulator.cluster.Messages;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,7 +22,7 @@ class RecoveryPriorityTest {
     List<WorkClass> fetchClasses = new ArrayList<>();
     scenario.network.setFilter(
         (_, _, message) -> {
-          if (Scenario.getMethodId(message) == SyncProtocol.FETCH.id()) {
+          if (Messages.isFetch(message)) {
             fetchClasses.add(WorkClass.fromIndex(message[WORK_CLASS_OFFSET]));
           }
           return true;

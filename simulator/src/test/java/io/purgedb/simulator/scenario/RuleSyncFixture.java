@@ -19,6 +19,7 @@ import io.purgedb.model.Revision;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
+import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.replication.sync.PrepareReplica;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
@@ -231,12 +232,14 @@ final class RuleSyncFixture {
 
   /**
    * Returns a filter that rejects the calls of {@code method} from {@code source} to {@code
-   * target}.
+   * target}. {@link SyncProtocol#FETCH} includes the fetches of stored records.
    */
   static SimulatedNetwork.MessageFilter rejectCalls(
       Method<?, ?> method, SimulatedNode source, SimulatedNode target) {
     return (sourceId, targetId, message) ->
-        Messages.getMethodId(message) != method.id()
+        !(method.equals(SyncProtocol.FETCH)
+                ? Messages.isFetch(message)
+                : Messages.getMethodId(message) == method.id())
             || (source != null && sourceId != source.id)
             || (target != null && targetId != target.id);
   }
