@@ -30,7 +30,6 @@ public final class RuleReplica {
   private static final int MAX_RESPONSE_BYTES = 512 << 10;
   private static final byte[] NO_ID = {};
 
-  private final QuorumContext context;
   private final LocalCopies copies;
   private final CopyWriter writer;
   private final Barrier barrier;
@@ -42,7 +41,6 @@ public final class RuleReplica {
       CopyWriter writer,
       Barrier barrier,
       EditGate gate) {
-    this.context = context;
     this.copies = copies;
     this.writer = writer;
     this.barrier = barrier;
