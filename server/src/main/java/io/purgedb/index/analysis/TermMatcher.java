@@ -2,102 +2,66 @@ package io.purgedb.index.analysis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
+import io.purgedb.index.postings.Bytes;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Tests terms against a {@link TermQuery}, on one thread. For a fuzzy query it runs a bit-parallel
- * Levenshtein automaton: bit {@code i} of the state for {@code d} edits is set if the characters so
- * far are within {@code d} edits of the first {@code i} characters of the query's word.
- */
+/** Tests terms against a {@link TermQuery}, on one thread. */
 public final class TermMatcher {
+  /** A position in sorted terms. */
+  public interface SortedTerms {
+    /** Moves to the next term, or returns false at the end. */
+    boolean advanceTerm() throws IOException;
+
+    /** Moves to the first term at or above a padded later term, or returns false at the end. */
+    boolean advanceTo(byte[] target, int length) throws IOException;
+
+    /** Returns false only if no term has a stem with that {@link TermQuery#stemHash}. */
+    boolean mightContainStem(long stemHash);
+  }
+
   static final int MAX_EDIT_COUNT = 2;
   static final int MAX_FUZZY_CHARACTER_COUNT = Long.SIZE - 2;
 
   private final TermQuery query;
-  private final int[] codePoints;
 
-  /** The result of {@link #findCharacter} for each ASCII character. */
-  private final long[] asciiMatches;
+  /** Is null unless the query is fuzzy. */
+  private final @Nullable EditAutomaton automaton;
 
-  private int rejectedPrefixLength;
+  private boolean matchesWord;
 
   TermMatcher(TermQuery query) {
     this.query = query;
-    this.codePoints =
+    this.automaton =
         query.maxEditCount == 0
-            ? IntArrays.EMPTY_ARRAY
-            : new String(query.bytes, 0, query.wordLength, UTF_8).codePoints().toArray();
-    this.asciiMatches = new long[query.maxEditCount == 0 ? 0 : 128];
-    Arrays.setAll(asciiMatches, this::findCharacter);
+            ? null
+            : new EditAutomaton(
+                new String(query.bytes, 0, query.wordLength, UTF_8), query.maxEditCount);
   }
 
   int getCharacterCount() {
-    return codePoints.length;
+    return automaton == null ? 0 : automaton.getCharacterCount();
   }
 
   public boolean matchesTerm(byte[] term, int offset, int termLength) {
-    rejectedPrefixLength = 0;
-    boolean matchesWord =
-        query.maxEditCount == 0
+    matchesWord =
+        automaton == null
             ? query.hasLeadingBytes(term, offset, termLength)
-            : isSimilar(term, offset, termLength - WordTokenizer.FIELD_HASH_BYTES - 1);
+            : automaton.matchesWord(term, offset, termLength - WordTokenizer.FIELD_HASH_BYTES - 1);
     return matchesWord && query.matchesField(TermQuery.getFieldHash(term, offset, termLength));
   }
 
-  /** Returns the length of a prefix of the last tested term that no matching term has, or 0. */
-  public int getRejectedPrefixLength() {
-    return rejectedPrefixLength;
-  }
-
-  private boolean isSimilar(byte[] word, int offset, int length) {
-    if (word[offset] == TermList.INTERNAL_MARKER) {
-      rejectedPrefixLength = 1;
-      return false;
+  /** Moves from the last tested term to the next one that may match, or returns false. */
+  public boolean skipTerms(SortedTerms terms) throws IOException {
+    if (automaton == null || matchesWord) {
+      return terms.advanceTerm();
     }
-    long validBits = (2L << codePoints.length) - 1;
-    long noEdit = 0b1;
-    long oneEdit = 0b11;
-    long twoEdits = 0b111;
-    // The states that the next character reaches if it was swapped with the previous one.
-    long firstSwap = 0;
-    long secondSwap = 0;
-    for (int position = 0; position < length; ) {
-      long matches;
-      if (word[offset + position] >= 0) {
-        matches = asciiMatches[word[offset + position++]];
-      } else {
-        int decoded = JsonStrings.decodeCharacter(word, offset + position);
-        position += JsonStrings.getEncodedLength(decoded);
-        matches = findCharacter(JsonStrings.getCodePoint(decoded));
-      }
-      long nextNone = noEdit << 1 & matches;
-      long nextOne =
-          (oneEdit << 1 & matches) | noEdit | (noEdit | nextNone) << 1 | (firstSwap & matches << 1);
-      twoEdits =
-          (twoEdits << 1 & matches)
-              | oneEdit
-              | (oneEdit | nextOne) << 1
-              | (secondSwap & matches << 1);
-      firstSwap = noEdit << 2 & matches;
-      secondSwap = oneEdit << 2 & matches;
-      noEdit = nextNone;
-      oneEdit = nextOne;
-      if (((query.maxEditCount == 1 ? oneEdit : twoEdits) & validBits) == 0) {
-        // Truncation may have cut the last character.
-        rejectedPrefixLength = position <= length ? position : 0;
-        return false;
-      }
+    int length = automaton.findSuccessor();
+    while (length >= 0
+        && automaton.isSuccessorWord()
+        && !terms.mightContainStem(Bytes.computeHash(automaton.word, 0, length, 0))) {
+      length = automaton.findSuccessor();
     }
-    return ((query.maxEditCount == 1 ? oneEdit : twoEdits) >>> codePoints.length & 1) != 0;
-  }
-
-  /** Sets bit {@code i + 1} for each character {@code i} of the query that is {@code codePoint}. */
-  private long findCharacter(int codePoint) {
-    long matches = 0;
-    for (int index = 0; index < codePoints.length; index++) {
-      matches |= codePoints[index] == codePoint ? 2L << index : 0;
-    }
-    return matches;
+    return length >= 0 && terms.advanceTo(automaton.word, length);
   }
 }

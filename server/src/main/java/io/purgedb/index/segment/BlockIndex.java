@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 /** The locations and first terms of the term blocks of a {@link Segment}. Immutable. */
 final class BlockIndex {
   private static final int BLOCKS_PER_PREFIX = 8;
+  private static final int MAX_LINEAR_SEARCH_LENGTH = 4;
 
   final PackedLongs offsets;
   final PackedLongs lengths;
@@ -54,16 +55,30 @@ final class BlockIndex {
             step >= BLOCKS_PER_PREFIX
                 ? Long.compareUnsigned(prefixes[next / BLOCKS_PER_PREFIX], prefix)
                 : 0;
-        if (order == 0) {
-          int offset = separatorOffsets.getInt(next);
-          order =
-              Bytes.compare(
-                  separators, offset, separatorOffsets.getInt(next + 1) - offset, term, 0, length);
-        }
-        block = order <= 0 ? next : block;
+        block = order < 0 || (order == 0 && startsAtOrBefore(next, term, length)) ? next : block;
       }
     }
     return block;
+  }
+
+  /** As {@link #findBlock(byte[], int)}, if {@code startBlock} starts at or before the term. */
+  int findLaterBlock(int startBlock, byte[] term, int length) {
+    for (int block = startBlock; block < startBlock + MAX_LINEAR_SEARCH_LENGTH; block++) {
+      if (!startsAtOrBefore(block + 1, term, length)) {
+        return block;
+      }
+    }
+    return findBlock(term, length);
+  }
+
+  /** Returns whether {@code block} exists, and its separator is at most the padded term. */
+  boolean startsAtOrBefore(int block, byte[] term, int length) {
+    if (block >= getCount()) {
+      return false;
+    }
+    int offset = separatorOffsets.getInt(block);
+    int separatorLength = separatorOffsets.getInt(block + 1) - offset;
+    return Bytes.compare(separators, offset, separatorLength, term, 0, length) <= 0;
   }
 
   /** Returns the block that holds term number {@code termIndex}. */

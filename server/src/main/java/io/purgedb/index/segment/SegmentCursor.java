@@ -1,5 +1,6 @@
 package io.purgedb.index.segment;
 
+import io.purgedb.index.analysis.TermMatcher;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.PairTerms;
 import io.purgedb.index.postings.PostingSink;
@@ -10,7 +11,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the term blocks of a {@link Segment}. */
-public final class SegmentCursor extends TermIterator {
+public final class SegmentCursor extends TermIterator implements TermMatcher.SortedTerms {
   private static final byte[] NO_BLOCK = {};
 
   private static final int[] NO_NUMBERS = {};
@@ -62,6 +63,23 @@ public final class SegmentCursor extends TermIterator {
       return false;
     }
     loadBlock(segment.blocks.findBlock(target, length));
+    return scanTo(target, length);
+  }
+
+  @Override
+  public boolean advanceTo(byte[] target, int length) throws IOException {
+    if (segment.blocks.startsAtOrBefore(blockIndex + 1, target, length)) {
+      loadBlock(segment.blocks.findLaterBlock(blockIndex + 1, target, length));
+    }
+    return scanTo(target, length);
+  }
+
+  @Override
+  public boolean mightContainStem(long stemHash) {
+    return segment.mightContainStem(stemHash);
+  }
+
+  private boolean scanTo(byte[] target, int length) throws IOException {
     while (advanceTerm()) {
       if (Bytes.compare(term, 0, termLength, target, 0, length) >= 0) {
         return true;

@@ -7,7 +7,6 @@ import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.PairTerms;
 import io.purgedb.index.postings.ValueCursor;
 import java.io.IOException;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * on another thread after {@link #allowBlocking}.
  */
 public final class SegmentReader implements PartReader, RegionReader {
-  /** After this many terms with a prefix that cannot match, a scan seeks beyond that prefix. */
-  private static final int MAX_SKIPPED_TERM_COUNT = 16;
-
   private final Segment segment;
   private RegionReader delegate;
 
@@ -70,7 +66,7 @@ public final class SegmentReader implements PartReader, RegionReader {
         visitor.visitTerm(
             TermQuery.getFieldHash(cursor.term, 0, cursor.termLength), createPostings(cursor));
       }
-      hasTerm = skipPrefix(cursor, matcher.getRejectedPrefixLength());
+      hasTerm = matcher.skipTerms(cursor);
     }
   }
 
@@ -88,25 +84,6 @@ public final class SegmentReader implements PartReader, RegionReader {
             && Bytes.compare(cursor.term, 0, cursor.termLength, term, 0, length) == 0
         ? createPostings(cursor)
         : null;
-  }
-
-  /** Moves beyond the terms that share {@code length} bytes with the current one, if not 0. */
-  private static boolean skipPrefix(SegmentCursor cursor, int length) throws IOException {
-    if (length == 0) {
-      return cursor.advanceTerm();
-    }
-    byte[] bound = Arrays.copyOf(cursor.term, length + Bytes.PADDING);
-    // UTF-8 never contains the byte 0xFF.
-    bound[length - 1]++;
-    for (int count = 0; count < MAX_SKIPPED_TERM_COUNT; count++) {
-      if (!cursor.advanceTerm()) {
-        return false;
-      }
-      if (Bytes.compare(cursor.term, 0, cursor.termLength, bound, 0, length) >= 0) {
-        return true;
-      }
-    }
-    return cursor.seekTerm(bound, length);
   }
 
   @Override
