@@ -4,9 +4,6 @@ import java.io.IOException;
 
 /** A stored bitmap with a bit for each document of a part. Ascending access is the fastest. */
 public interface BitmapSource {
-  /** Returns the 64 bits from document {@code 64 * wordIndex} on. */
-  long readWord(int wordIndex) throws IOException;
-
   /** Copies {@code count} words from {@code wordIndex} on to the start of {@code target}. */
   void readWords(int wordIndex, long[] target, int count) throws IOException;
 }

@@ -16,6 +16,13 @@ public final class Bitmaps {
     words[index >>> 6] |= 1L << index;
   }
 
+  /** Sets the bit {@code number - base} for the {@code numbers} between two indexes. */
+  public static void setBits(long[] words, int[] numbers, int startIndex, int endIndex, int base) {
+    for (int index = startIndex; index < endIndex; index++) {
+      setBit(words, numbers[index] - base);
+    }
+  }
+
   public static void clearBit(long[] words, int index) {
     words[index >>> 6] &= ~(1L << index);
   }

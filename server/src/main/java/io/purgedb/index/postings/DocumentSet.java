@@ -47,13 +47,13 @@ public final class DocumentSet {
 
   public final int start;
   public final int end;
-  private final int[] numbers;
+  final int[] numbers;
   private final int size;
 
   /** Element 0 holds the bit of {@link #start}. */
-  private final long @Nullable [] words;
+  final long @Nullable [] words;
 
-  private DocumentSet(int start, int end, int[] numbers, int size, long @Nullable [] words) {
+  DocumentSet(int start, int end, int[] numbers, int size, long @Nullable [] words) {
     this.start = start;
     this.end = end;
     this.numbers = numbers;
@@ -188,93 +188,13 @@ public final class DocumentSet {
     return index;
   }
 
-  /** Returns whether the set is a bitmap, or large enough that a conversion to one pays. */
-  public boolean testsQuickly() {
-    return words != null || size > (end - start) / DOCUMENTS_PER_SEARCH;
-  }
-
   private long[] toBitmap() {
     if (words != null) {
       return words;
     }
     long[] bitmap = new long[getWordCount()];
-    int base = getBase();
-    for (int index = 0; index < size; index++) {
-      Bitmaps.setBit(bitmap, numbers[index] - base);
-    }
+    Bitmaps.setBits(bitmap, numbers, 0, size, getBase());
     return bitmap;
-  }
-
-  /** Returns the members that are in {@code source}. */
-  public DocumentSet intersectWith(BitmapSource source) throws IOException {
-    int count = 0;
-    if (words == null) {
-      int[] kept = new int[size];
-      for (int index = 0; index < size; index++) {
-        int number = numbers[index];
-        kept[count] = number;
-        count += (int) (source.readWord(number >>> 6) >>> number) & 1;
-      }
-      return new DocumentSet(start, end, kept, count, null);
-    }
-    long[] kept = new long[getWordCount()];
-    source.readWords(start >>> 6, kept, kept.length);
-    return new DocumentSet(start, end, EMPTY.numbers, Bitmaps.retainBits(kept, words), kept);
-  }
-
-  /** Returns the members that are in the list of the newly opened {@code cursor}. */
-  public DocumentSet intersectWith(PostingCursor cursor) throws IOException {
-    int[] kept = new int[size];
-    listMembers(start, end, kept);
-    int count = 0;
-    for (int index = 0; index < size; index++) {
-      int number = kept[index];
-      kept[count] = number;
-      count += cursor.advanceTo(number) == number ? 1 : 0;
-    }
-    return new DocumentSet(start, end, kept, count, null);
-  }
-
-  /** Returns an empty subset that will get about {@code expectedCount} numbers to test. */
-  public Selection createSelection(int expectedCount) {
-    return new Selection(expectedCount);
-  }
-
-  /** Collects the members among ascending numbers, as an array. */
-  public final class Selection {
-    private final long[] bitmap = toBitmap();
-    private int[] selected;
-    private int selectedCount;
-
-    private Selection(int expectedCount) {
-      selected = new int[Math.min(expectedCount, size + PostingSink.PAGE_LENGTH)];
-    }
-
-    /** Tests the first {@code count} of {@code tested}, which may lie outside the range. */
-    public void addMembers(int[] tested, int count) {
-      int first = 0;
-      int last = count;
-      while (first < last && tested[first] < start) {
-        first++;
-      }
-      while (first < last && tested[last - 1] >= end) {
-        last--;
-      }
-      int[] target = IntArrays.grow(selected, selectedCount + last - first, selectedCount);
-      int targetCount = selectedCount;
-      int baseIndex = start >>> 6;
-      for (int index = first; index < last; index++) {
-        int number = tested[index];
-        target[targetCount] = number;
-        targetCount += (int) (bitmap[(number >>> 6) - baseIndex] >>> number) & 1;
-      }
-      selected = target;
-      selectedCount = targetCount;
-    }
-
-    public DocumentSet build() {
-      return new DocumentSet(start, end, selected, selectedCount, null);
-    }
   }
 
   /** Tests the members in ascending order. */
@@ -290,16 +210,15 @@ public final class DocumentSet {
   }
 
   /** Returns the same members as a bitmap of the smallest range. */
-  public DocumentSet narrowRange() throws IOException {
-    int[] bounds = {end, 0};
-    visitMembers(
-        number -> {
-          bounds[0] = Math.min(bounds[0], number);
-          bounds[1] = number + 1;
-        });
-    Builder narrowed = new Builder(Math.min(bounds[0], bounds[1]), bounds[1]);
+  public DocumentSet narrowRange() {
+    if (isEmpty()) {
+      return EMPTY;
+    }
+    int[] members = new int[size];
+    listMembers(start, end, members);
+    Builder narrowed = new Builder(members[0], members[size - 1] + 1);
     narrowed.convertToBitmap();
-    visitMembers(narrowed::addNumber);
+    narrowed.addNumbers(members, size);
     return narrowed.build();
   }
 
@@ -357,7 +276,7 @@ public final class DocumentSet {
 
   private DocumentSet filterBy(DocumentSet other, boolean keepsMembers) {
     if (words == null) {
-      long[] bitmap = other.words != null || testsQuickly() ? other.toBitmap() : null;
+      long[] bitmap = other.words != null || size > (end - start) / DOCUMENTS_PER_SEARCH ? other.toBitmap() : null;
       int base = getBase();
       int inversion = keepsMembers ? 0 : 1;
       int[] kept = new int[size];
@@ -445,10 +364,7 @@ public final class DocumentSet {
         size += last - first;
         return;
       }
-      long[] bitmap = convertToBitmap();
-      for (int index = first; index < last; index++) {
-        Bitmaps.setBit(bitmap, added[index] - base);
-      }
+      Bitmaps.setBits(convertToBitmap(), added, first, last, base);
     }
 
     public void addBitmap(BitmapSource source) throws IOException {
@@ -521,9 +437,7 @@ public final class DocumentSet {
       long[] bitmap = words;
       if (bitmap == null) {
         bitmap = new long[Bitmaps.getWordCount(end - base)];
-        for (int index = 0; index < size; index++) {
-          Bitmaps.setBit(bitmap, numbers[index] - base);
-        }
+        Bitmaps.setBits(bitmap, numbers, 0, size, base);
         words = bitmap;
       }
       return bitmap;

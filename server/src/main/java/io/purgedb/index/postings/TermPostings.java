@@ -10,11 +10,30 @@ public interface TermPostings {
 
   void addDocumentsTo(DocumentSet.Builder documents) throws IOException;
 
+  /** Removes the documents without the term from {@code intersection}. */
+  default void retainIn(Intersection intersection) throws IOException {
+    if (intersection.prefersProbes(estimateCount())) {
+      intersection.retainCursor(openCursor());
+      return;
+    }
+    intersection.retainNumbers(
+        (start, end, visitor) -> {
+          PostingCursor cursor = openCursor();
+          int[] numbers = new int[Math.clamp(estimateCount(), 1, PostingSink.PAGE_LENGTH)];
+          int[] frequencies = new int[numbers.length];
+          for (int next = start, count;
+              (count = cursor.readPostings(next, end, numbers, frequencies)) > 0; ) {
+            next = numbers[count - 1] + 1;
+            visitor.visitWindow(numbers, count);
+          }
+        });
+  }
+
   /** Returns the members of {@code documents} with the term, which wrap no bitmap. */
   default DocumentSet intersectWith(DocumentSet documents) throws IOException {
-    DocumentSet.Builder builder = documents.createBuilder();
-    addDocumentsTo(builder);
-    return builder.buildIntersection(documents);
+    Intersection intersection = Intersection.startWith(documents, false);
+    retainIn(intersection);
+    return intersection.finishSet();
   }
 
   PostingCursor openCursor() throws IOException;

@@ -1,6 +1,7 @@
 package io.purgedb.index.search;
 
 import io.purgedb.index.postings.DocumentSet;
+import io.purgedb.index.postings.Intersection;
 import io.purgedb.index.postings.TermPostings;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
@@ -51,10 +52,19 @@ record FieldLists(
   /** Returns the members of {@code scope} that all of {@code postings} have. */
   static DocumentSet intersectLists(List<TermPostings> postings, DocumentSet scope)
       throws IOException {
-    DocumentSet common = scope;
+    return retainLists(postings, Intersection.startWith(scope, false)).finishSet();
+  }
+
+  /** Returns the size of {@link #intersectLists}, for lists that are needed no further. */
+  static int countCommon(List<TermPostings> postings, DocumentSet scope) throws IOException {
+    return retainLists(postings, Intersection.startWith(scope, true)).finishCount();
+  }
+
+  private static Intersection retainLists(List<TermPostings> postings, Intersection intersection)
+      throws IOException {
     for (int index : sortByRarity(postings)) {
-      common = postings.get(index).intersectWith(common);
+      postings.get(index).retainIn(intersection);
     }
-    return common;
+    return intersection;
   }
 }

@@ -32,6 +32,9 @@ record PhrasePlan(
   /** {@code wordsByField} has the lists of the words for each field with all of them. */
   static PhrasePlan createPlan(List<List<TermPostings>> wordsByField, SearchScope searchScope)
       throws IOException {
+    if (wordsByField.size() == 1) {
+      return createSingleFieldPlan(wordsByField.getFirst(), searchScope);
+    }
     List<Field> fields = new ArrayList<>(wordsByField.size());
     List<DocumentSet> withWordSets = new ArrayList<>();
     List<DocumentSet> possibleSets = new ArrayList<>();
@@ -44,7 +47,7 @@ record PhrasePlan(
         Field field =
             pairs == null
                 ? new Field(words, List.of(), withWords, DocumentSet.EMPTY)
-                : new Field(words, pairs, withWords, FieldLists.intersectLists(pairs, withWords));
+                : new Field(words, pairs, withWords, pairs.isEmpty() ? withWords : FieldLists.intersectLists(pairs, withWords));
         fields.add(field);
         withWordSets.add(withWords);
         possibleSets.add(field.candidates);
@@ -52,12 +55,33 @@ record PhrasePlan(
             words.size() == 2 && field.hasAllPairs() ? field.candidates : DocumentSet.EMPTY);
       }
     }
-    DocumentSet possible = uniteSets(possibleSets);
+    DocumentSet possible = DocumentSet.uniteAll(possibleSets);
     return new PhrasePlan(
-        uniteSets(withWordSets).getSize(),
+        DocumentSet.uniteAll(withWordSets).getSize(),
         possible,
-        uniteSets(certainSets),
+        DocumentSet.uniteAll(certainSets),
         selectLists(fields, possible));
+  }
+
+  /** If the pairs give the candidates, the documents with all words are only counted. */
+  private static PhrasePlan createSingleFieldPlan(List<TermPostings> words, SearchScope searchScope)
+      throws IOException {
+    DocumentSet scope = searchScope.getDocuments();
+    List<TermPostings> pairs = findPairs(words);
+    if (pairs == null) {
+      return new PhrasePlan(
+          FieldLists.countCommon(words, scope), DocumentSet.EMPTY, DocumentSet.EMPTY, List.of());
+    }
+    boolean hasAllPairs = pairs.size() == words.size() - 1;
+    DocumentSet superset = hasAllPairs ? scope : FieldLists.intersectLists(words, scope);
+    DocumentSet candidates = pairs.isEmpty() ? superset : FieldLists.intersectLists(pairs, superset);
+    return new PhrasePlan(
+        hasAllPairs ? FieldLists.countCommon(words, scope) : superset.getSize(),
+        candidates,
+        hasAllPairs && words.size() == 2 ? candidates : DocumentSet.EMPTY,
+        candidates.isEmpty()
+            ? List.of()
+            : List.of(new FieldLists(words, hasAllPairs ? pairs : List.of(), candidates)));
   }
 
   /** Returns the members of {@code scope} in which {@code words} may be consecutive. */
@@ -109,13 +133,4 @@ record PhrasePlan(
     return selected;
   }
 
-  private static DocumentSet uniteSets(List<DocumentSet> sets) {
-    sets.removeIf(DocumentSet::isEmpty);
-    if (sets.size() <= 1) {
-      return sets.isEmpty() ? DocumentSet.EMPTY : sets.getFirst();
-    }
-    DocumentSet.Builder union = sets.getFirst().createBuilder();
-    sets.forEach(union::addSet);
-    return union.build();
-  }
 }

@@ -241,6 +241,7 @@ final class PostingReader implements PostingCursor {
       throws IOException {
     int lastPage = findPage(endNumber - 1);
     documentLimit = list.getDocumentOffset() + getDocumentEnd(lastPage);
+    documentWindow.bytes = RegionWindow.getThreadBuffer();
     for (int next = findPage(startNumber); next <= lastPage; next++) {
       loadPage(next);
       visitor.visitWindow(numbers, count);

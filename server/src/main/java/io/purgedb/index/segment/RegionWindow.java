@@ -7,6 +7,12 @@ import java.io.IOException;
 final class RegionWindow {
   static final int MAX_READ_BYTES = 64 << 10;
 
+  /** A window without a minimum grows to this size, since its reader may stop at any time. */
+  private static final int MAX_ADAPTIVE_BYTES = 16 << 10;
+
+  private static final ThreadLocal<byte[]> THREAD_BUFFERS =
+      ThreadLocal.withInitial(() -> new byte[MAX_READ_BYTES + Bytes.PADDING]);
+
   /** Skipping this many bytes costs less than another read. */
   private static final int MAX_GAP_BYTES = 4 << 10;
 
@@ -26,13 +32,21 @@ final class RegionWindow {
   }
 
   /**
+   * Returns the thread's padded array of {@link #MAX_READ_BYTES}, for a pass that does not keep it.
+   * Unlike a new array it needs no clearing, and is in the processor's cache.
+   */
+  static byte[] getThreadBuffer() {
+    return THREAD_BUFFERS.get();
+  }
+
+  /**
    * Verifies the region from {@code offset} up to {@code endOffset}, which includes its checksum,
    * and returns its index in {@link #bytes}. It reads nothing from {@code limitOffset} on.
    */
   int loadRegion(long offset, long endOffset, long limitOffset) throws IOException {
     if (offset < startOffset || endOffset > startOffset + length) {
       boolean isClose = offset - (startOffset + length) <= MAX_GAP_BYTES;
-      long readBytes = isClose ? Math.clamp(2L * length, MAX_GAP_BYTES, MAX_READ_BYTES) : 0;
+      long readBytes = isClose ? Math.clamp(2L * length, MAX_GAP_BYTES, MAX_ADAPTIVE_BYTES) : 0;
       readBytes = Math.min(Math.max(readBytes, minReadBytes), limitOffset - offset);
       length = (int) Math.max(endOffset - offset, readBytes);
       startOffset = offset;

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  * little-endian, and an array is prefixed by its 4-byte length.
  *
  * <pre>
- * term blocks, each preceded by its external posting lists
+ * groups of term blocks, each preceded by its external posting lists
  * keys      a hash (4) for each document; only merges and audits read them
  * metadata  offset of the keys (8), stem count (4), then the arrays: sections (the fields of
  *           {@link Section} in order), ordinals, Bloom filter words, and for the blocks their

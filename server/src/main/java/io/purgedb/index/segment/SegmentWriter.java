@@ -17,6 +17,9 @@ final class SegmentWriter {
 
   private static final int HASH_GROUP_SIZE = 256;
 
+  /** Term blocks are written together, so that a scan of terms reads no posting list. */
+  private static final int BLOCK_GROUP_BYTES = 64 << 10;
+
   /** About 3% of the absent stems then pass. */
   private static final int MIN_FILTER_BITS_PER_STEM = 8;
 
@@ -28,6 +31,7 @@ final class SegmentWriter {
   private final long[] stemHashes = new long[HASH_GROUP_SIZE];
 
   private final ByteBuilder block = new ByteBuilder(1024);
+  private final ByteBuilder blockGroup = new ByteBuilder(1024);
 
   private final ByteBuilder previousTerm = new ByteBuilder(64);
   private final ByteBuilder separators = new ByteBuilder(256);
@@ -138,6 +142,7 @@ final class SegmentWriter {
     if (block.size > 0) {
       finishBlock();
     }
+    writeBlockGroup();
     firstTermIndexes.add(termCount);
     separatorOffsets.add(separators.size);
     addStemHashes(stemCount % HASH_GROUP_SIZE);
@@ -192,9 +197,24 @@ final class SegmentWriter {
   }
 
   private void finishBlock() throws IOException {
-    blockOffsets.add(output.writeRegion(block));
+    int offset = blockGroup.size;
+    blockGroup.append(block.bytes, 0, block.size);
+    blockGroup.appendChecksum(offset);
     blockLengths.add(block.size);
     block.size = 0;
+    if (blockGroup.size >= BLOCK_GROUP_BYTES) {
+      writeBlockGroup();
+    }
+  }
+
+  private void writeBlockGroup() throws IOException {
+    long offset = output.getOffset();
+    for (int index = blockOffsets.size(); index < blockLengths.size(); index++) {
+      blockOffsets.add(offset);
+      offset += blockLengths.getInt(index) + Integer.BYTES;
+    }
+    output.writeChecksummed(blockGroup);
+    blockGroup.size = 0;
   }
 
   private static void appendInts(ByteBuilder target, int[] values) {

@@ -69,14 +69,6 @@ final class StoredBitmap implements BitmapSource {
   }
 
   @Override
-  public long readWord(int wordIndex) throws IOException {
-    if (wordIndex / CHUNK_WORD_COUNT != loadedChunk) {
-      loadChunk(wordIndex / CHUNK_WORD_COUNT);
-    }
-    return Bytes.getLong(window.bytes, baseIndex + wordIndex * Long.BYTES);
-  }
-
-  @Override
   public void readWords(int wordIndex, long[] target, int count) throws IOException {
     for (int copiedCount = 0; copiedCount < count; ) {
       int next = wordIndex + copiedCount;

@@ -2,6 +2,7 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.DocumentSet;
+import io.purgedb.index.postings.Intersection;
 import io.purgedb.index.postings.LengthCodes;
 import io.purgedb.index.postings.PageBounds;
 import io.purgedb.index.postings.PairTerms;
@@ -83,8 +84,8 @@ final class StoredPostings implements TermPostings {
   /** Reading this many bytes costs little more than reading one page. */
   private static final int MAX_SHORT_LIST_BYTES = 8 << 10;
 
-  /** Advancing a cursor to a document costs as much as testing this many postings. */
-  private static final int POSTINGS_PER_PROBE = 16;
+  /** With a probe for this many pages, all pages are read at once. */
+  private static final int PAGES_PER_PROBE = 16;
 
   /** With a probe for this many chunks, a bitmap is read in large windows. */
   private static final int CHUNKS_PER_PROBE = 8;
@@ -130,66 +131,82 @@ final class StoredPostings implements TermPostings {
     if (entry.summary.isDense) {
       documents.addBitmap(openBitmap(documents.end, RegionWindow.MAX_READ_BYTES));
     } else {
-      visitPages(documents.start, documents.end, documents::addNumbers);
+      visitPages(documents.start, documents.end, true, documents::addNumbers);
     }
   }
 
   @Override
-  public DocumentSet intersectWith(DocumentSet documents) throws IOException {
-    if (documents.isEmpty()) {
-      return DocumentSet.EMPTY;
+  public void retainIn(Intersection intersection) throws IOException {
+    int rangeLength = intersection.getEnd() - intersection.getStart();
+    boolean isLastUse = intersection.isLastUse();
+    if (intersection.getSize() == 0) {
+      return;
     }
     if (entry.summary.isDense) {
-      int chunkCount = StoredBitmap.countChunks(documents.end - documents.start);
-      boolean readsAll = documents.getSize() >= chunkCount / CHUNKS_PER_PROBE;
-      return documents.intersectWith(
-          openBitmap(documents.end, readsAll ? RegionWindow.MAX_READ_BYTES : 0));
+      boolean readsAll =
+          intersection.getSize() >= StoredBitmap.countChunks(rangeLength) / CHUNKS_PER_PROBE;
+      intersection.retainBitmap(
+          openBitmap(intersection.getEnd(), readsAll ? RegionWindow.MAX_READ_BYTES : 0));
+    } else if (intersection.prefersProbes(
+        (long) estimateCount() * rangeLength / segment.documentCount)) {
+      boolean readsAll = intersection.getSize() >= entry.pageCount / PAGES_PER_PROBE;
+      intersection.retainCursor(openReader(readsAll ? rangeLength : 0, isLastUse, 0));
+    } else {
+      intersection.retainNumbers((start, end, visitor) -> visitPages(start, end, isLastUse, visitor));
     }
-    long postingCount =
-        (long) estimateCount() * (documents.end - documents.start) / segment.documentCount;
-    if (!documents.testsQuickly() || documents.getSize() < postingCount / POSTINGS_PER_PROBE) {
-      if (documents.getSize() >= entry.pageCount / 2) {
-        readContent(documents.start, documents.end);
-      }
-      return documents.intersectWith(openCursor());
-    }
-    DocumentSet.Selection selection = documents.createSelection((int) postingCount);
-    visitPages(documents.start, documents.end, selection::addMembers);
-    return selection.build();
   }
 
   private StoredBitmap openBitmap(int endNumber, int minReadBytes) {
-    return entry.openBitmap(segment, new RegionWindow(segment, reader, minReadBytes), endNumber);
+    RegionWindow window = new RegionWindow(segment, reader, minReadBytes);
+    window.bytes = RegionWindow.getThreadBuffer();
+    return entry.openBitmap(segment, window, endNumber);
   }
 
-  private void visitPages(int startNumber, int endNumber, DocumentSet.WindowVisitor visitor)
+  private void visitPages(
+      int startNumber, int endNumber, boolean isLastUse, DocumentSet.WindowVisitor visitor)
       throws IOException {
-    readContent(startNumber, endNumber);
-    openReader(RegionWindow.MAX_READ_BYTES).visitPages(startNumber, endNumber, visitor);
+    openReader(endNumber - startNumber, isLastUse, RegionWindow.MAX_READ_BYTES)
+        .visitPages(startNumber, endNumber, visitor);
   }
 
-  /** Reads and retains all document parts, if the range needs many of them and they fit. */
-  private void readContent(int startNumber, int endNumber) throws IOException {
+  /**
+   * Opens a list that is not dense, for one pass over {@code rangeLength} documents. If that needs
+   * many of the document parts, it reads all of them, and retains them unless {@code isLastUse}.
+   */
+  private PostingReader openReader(int rangeLength, boolean isLastUse, int minReadBytes)
+      throws IOException {
     int length = entry.documentBytes + entry.getTableBytes();
     if (content != null
         || entry.pageCount == 0
-        || (length > MAX_SHORT_LIST_BYTES && endNumber - startNumber <= segment.documentCount / 2)
-        || !reader.tryRetainBytes(length)) {
-      return;
+        || (length > MAX_SHORT_LIST_BYTES && rangeLength <= segment.documentCount / 2)) {
+      return openReader(readTable(), content, minReadBytes);
     }
-    byte[] bytes = new byte[length + Bytes.PADDING];
+    if (!isLastUse && reader.tryRetainBytes(length)) {
+      byte[] bytes = new byte[length + Bytes.PADDING];
+      table = readContent(bytes, length);
+      content = bytes;
+      return openReader(table, bytes, minReadBytes);
+    }
+    if (length > RegionWindow.MAX_READ_BYTES) {
+      return openReader(readTable(), null, minReadBytes);
+    }
+    byte[] bytes = RegionWindow.getThreadBuffer();
+    return openReader(readContent(bytes, length), bytes, minReadBytes);
+  }
+
+  /** Reads and verifies the document parts and the table, and returns the table. */
+  private @Nullable PageTable readContent(byte[] bytes, int length) throws IOException {
     reader.readUnverified(segment, entry.getDocumentOffset(), bytes, length);
     if (entry.pageCount == 1) {
       verifyRegion(bytes, 0, length);
-    } else {
-      verifyRegion(bytes, entry.documentBytes, length);
-      PageTable pages = new PageTable(bytes, entry.documentBytes, entry.pageCount);
-      for (int page = 0; page < entry.pageCount; page++) {
-        verifyRegion(bytes, pages.getDocumentEnd(page - 1), pages.getDocumentEnd(page));
-      }
-      table = pages;
+      return null;
     }
-    content = bytes;
+    verifyRegion(bytes, entry.documentBytes, length);
+    PageTable pages = new PageTable(bytes, entry.documentBytes, entry.pageCount);
+    for (int page = 0; page < entry.pageCount; page++) {
+      verifyRegion(bytes, pages.getDocumentEnd(page - 1), pages.getDocumentEnd(page));
+    }
+    return pages;
   }
 
   private void verifyRegion(byte[] bytes, int start, int end) throws CorruptIndexException {
@@ -206,12 +223,12 @@ final class StoredPostings implements TermPostings {
 
   @Override
   public PostingCursor openCursor() throws IOException {
-    return openReader(0);
+    return openReader(readTable(), content, 0);
   }
 
-  private PostingReader openReader(int minReadBytes) throws IOException {
+  private PostingReader openReader(@Nullable PageTable pages, byte @Nullable [] parts, int minReadBytes) {
     PostingReader postings = new PostingReader(segment, reader, minReadBytes);
-    postings.openList(entry, readTable(), content, false);
+    postings.openList(entry, pages, parts, false);
     return postings;
   }
 
