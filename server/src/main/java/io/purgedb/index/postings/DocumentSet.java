@@ -276,7 +276,10 @@ public final class DocumentSet {
 
   private DocumentSet filterBy(DocumentSet other, boolean keepsMembers) {
     if (words == null) {
-      long[] bitmap = other.words != null || size > (end - start) / DOCUMENTS_PER_SEARCH ? other.toBitmap() : null;
+      long[] bitmap =
+          other.words != null || size > (end - start) / DOCUMENTS_PER_SEARCH
+              ? other.toBitmap()
+              : null;
       int base = getBase();
       int inversion = keepsMembers ? 0 : 1;
       int[] kept = new int[size];

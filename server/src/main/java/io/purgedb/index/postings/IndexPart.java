@@ -19,6 +19,8 @@ public abstract class IndexPart {
   /** For each document number of a text index, its length; see {@link LengthCodes}. */
   public byte[] lengthCodes = {};
 
+  public ShortDocuments shortDocuments = ShortDocuments.NONE;
+
   /** For each document number of a text index, the first 16 bits of its key. */
   public char[] keyPrefixes = {};
 

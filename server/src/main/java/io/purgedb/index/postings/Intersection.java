@@ -202,7 +202,9 @@ public final class Intersection {
     if (size == 0) {
       set = DocumentSet.EMPTY;
     } else if (isBitmap) {
-      set = new DocumentSet(start, end, IntArrays.EMPTY_ARRAY, size, Arrays.copyOf(words, getWordCount()));
+      set =
+          new DocumentSet(
+              start, end, IntArrays.EMPTY_ARRAY, size, Arrays.copyOf(words, getWordCount()));
     } else {
       set = new DocumentSet(start, end, Arrays.copyOf(numbers, size), size, null);
     }

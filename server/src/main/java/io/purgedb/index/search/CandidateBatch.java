@@ -3,7 +3,6 @@ package io.purgedb.index.search;
 import io.purgedb.index.postings.PostingCursor;
 import io.purgedb.index.postings.PostingSink;
 import io.purgedb.index.postings.Shares;
-import io.purgedb.index.search.ScoredLists.ScoredList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -14,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * documents that can no longer reach the threshold, and visits the rest, the best ones first.
  */
 final class CandidateBatch {
+  /** Exceeds the relative error of a share. */
+  private static final double ROUNDING_ERROR = 1e-6;
+
   final int[] numbers = new int[PostingSink.PAGE_LENGTH];
   final double[] scores = new double[numbers.length];
 
@@ -35,12 +37,28 @@ final class CandidateBatch {
     return threshold == null ? 0 : threshold.score();
   }
 
-  /** Loads the first postings of {@code list} in a range with their scores, and counts them. */
-  int loadPostings(RankedPart part, ScoredList list, int start, int end) throws IOException {
-    int count = list.readPostings(start, end, numbers, frequencies);
-    Arrays.fill(scores, 0, count, 0);
-    addScores(part.lengthCodes, list.weight, count);
-    return count;
+  /** Loads the first postings of {@code list} in a range, and counts them. */
+  int readPostings(ScoredList list, int start, int end) throws IOException {
+    return list.readPostings(start, end, numbers, frequencies);
+  }
+
+  /**
+   * Scores the loaded postings that may have {@code minShare}, drops the others, and counts them.
+   */
+  int scorePostings(RankedPart part, ScoredList list, int count, double minShare) {
+    byte[] lengthCodes = part.lengthCodes;
+    // This form of the condition needs no division.
+    double lowerShare = Math.min(1, minShare) * (1 - ROUNDING_ERROR);
+    float minRatio = (float) (lowerShare / (1 - lowerShare));
+    int keptCount = 0;
+    for (int index = 0; index < count; index++) {
+      float norm = norms[lengthCodes[numbers[index]] & 0xFF];
+      if (frequencies[index] >= minRatio * norm) {
+        numbers[keptCount] = numbers[index];
+        scores[keptCount++] = list.weight * Shares.computeShare(frequencies[index], norm);
+      }
+    }
+    return keptCount;
   }
 
   private void addScores(byte[] lengthCodes, double weight, int count) {

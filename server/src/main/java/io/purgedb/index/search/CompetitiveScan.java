@@ -4,7 +4,6 @@ import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.PageBounds;
 import io.purgedb.index.postings.PostingCursor;
-import io.purgedb.index.search.ScoredLists.ScoredList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,7 +25,7 @@ final class CompetitiveScan {
   private static final int POSTINGS_PER_PROBE = 3;
 
   private static final int MIN_WINDOW_LENGTH = 1024;
-  private static final int MAX_WINDOW_LENGTH = 8192;
+  private static final int MAX_WINDOW_LENGTH = 32_768;
 
   /** Covers the rounding errors of the share that a score requires. */
   private static final double SHARE_MARGIN = 1e-9;
@@ -119,7 +118,7 @@ final class CompetitiveScan {
   private void scanShortLeads(RankedPart part) throws IOException {
     ScoredLists lists = part.lists;
     for (int index = lists.getLeadCount() - 1; index >= 0; index--) {
-      if (lists.lists.get(index).readBounds().getPageCount() == 1) {
+      if (lists.lists.get(index).needsFullScan()) {
         scanRange(part, index, 0, 0, PostingCursor.END);
         lists.removeLead(index);
       }
@@ -182,10 +181,12 @@ final class CompetitiveScan {
   private void scanRange(RankedPart part, int listIndex, int probedIndex, int start, int end)
       throws IOException {
     ScoredList list = part.lists.lists.get(listIndex);
+    double remainingScore = part.lists.getRemainingScore(probedIndex, listIndex);
     int limitNumber = Math.min(end, part.documents.end);
     for (int next = Math.max(start, part.documents.start); next < limitNumber; ) {
-      int count = batch.loadPostings(part, list, next, limitNumber);
+      int count = batch.readPostings(list, next, limitNumber);
       next = count == batch.numbers.length ? batch.numbers[count - 1] + 1 : limitNumber;
+      count = batch.scorePostings(part, list, count, computeMinShare(list, remainingScore));
       batch.visitCompetitive(part, count, probedIndex, listIndex);
     }
   }
@@ -195,15 +196,16 @@ final class CompetitiveScan {
     DocumentSet documents = part.documents;
     int end = Math.min(start + length, documents.end);
     if (end - start > windowScores.length) {
-      windowScores = new double[Math.min(MAX_WINDOW_LENGTH, documents.end - documents.start)];
+      windowScores = new double[Math.min(MAX_WINDOW_LENGTH, 2 * (end - start))];
       windowBits = new long[Bitmaps.getWordCount(windowScores.length)];
     }
     int[] numbers = batch.numbers;
     double[] scores = batch.scores;
     for (ScoredList list : part.lists.lists.subList(0, listCount)) {
       for (int next = start; next < end; ) {
-        int count = batch.loadPostings(part, list, next, end);
+        int count = batch.readPostings(list, next, end);
         next = count == numbers.length ? numbers[count - 1] + 1 : end;
+        batch.scorePostings(part, list, count, 0);
         for (int index = 0; index < count; index++) {
           windowScores[numbers[index] - start] += scores[index];
           Bitmaps.setBit(windowBits, numbers[index] - start);

@@ -8,6 +8,7 @@ import io.purgedb.index.analysis.ValueRange;
 import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.postings.LengthCodes;
+import io.purgedb.index.postings.ShortDocuments;
 import io.purgedb.index.postings.ValueCursor;
 import io.purgedb.index.segment.SegmentReader;
 import io.purgedb.model.Partition;
@@ -46,6 +47,7 @@ final class PartMatches {
 
   final byte[] lengthCodes;
   final char[] keyPrefixes;
+  final ShortDocuments shortDocuments;
   final IntUnaryOperator getShard;
 
   /** The number and the total length of the documents of the requested partition, if any. */
@@ -77,6 +79,7 @@ final class PartMatches {
     this.part = part;
     this.lengthCodes = part.lengthCodes;
     this.keyPrefixes = part.keyPrefixes;
+    this.shortDocuments = part.shortDocuments;
     this.getShard = part.createShardLookup();
     this.reader = reader;
     this.scoredClauses = scoredClauses;

@@ -47,7 +47,11 @@ record PhrasePlan(
         Field field =
             pairs == null
                 ? new Field(words, List.of(), withWords, DocumentSet.EMPTY)
-                : new Field(words, pairs, withWords, pairs.isEmpty() ? withWords : FieldLists.intersectLists(pairs, withWords));
+                : new Field(
+                    words,
+                    pairs,
+                    withWords,
+                    pairs.isEmpty() ? withWords : FieldLists.intersectLists(pairs, withWords));
         fields.add(field);
         withWordSets.add(withWords);
         possibleSets.add(field.candidates);
@@ -74,7 +78,8 @@ record PhrasePlan(
     }
     boolean hasAllPairs = pairs.size() == words.size() - 1;
     DocumentSet superset = hasAllPairs ? scope : FieldLists.intersectLists(words, scope);
-    DocumentSet candidates = pairs.isEmpty() ? superset : FieldLists.intersectLists(pairs, superset);
+    DocumentSet candidates =
+        pairs.isEmpty() ? superset : FieldLists.intersectLists(pairs, superset);
     return new PhrasePlan(
         hasAllPairs ? FieldLists.countCommon(words, scope) : superset.getSize(),
         candidates,
@@ -132,5 +137,4 @@ record PhrasePlan(
     }
     return selected;
   }
-
 }

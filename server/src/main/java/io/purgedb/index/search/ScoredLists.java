@@ -1,17 +1,11 @@
 package io.purgedb.index.search;
 
 import io.purgedb.index.postings.DocumentSet;
-import io.purgedb.index.postings.PageBounds;
-import io.purgedb.index.postings.PostingCursor;
+import io.purgedb.index.postings.ShortDocuments;
 import io.purgedb.index.postings.TermPostings;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The lists of one part whose weighted shares add up to at least the score of a document. A share
@@ -21,84 +15,6 @@ import org.jspecify.annotations.Nullable;
  * The <em>essential</em> lists are the first ones, without which no document reaches a score.
  */
 final class ScoredLists {
-  /** The postings of a clause in one field, or the documents of a clause that counts once. */
-  static final class ScoredList {
-    final double weight;
-    final int postingCount;
-
-    /** The pages whose documents have been scored. */
-    final IntSet scannedPages = new IntOpenHashSet(0);
-
-    private final @Nullable TermPostings postings;
-    private final DocumentSet documents;
-    private final int averageLength;
-    private final double maxScore;
-    private @Nullable PostingCursor cursor;
-    private @Nullable PageBounds bounds;
-
-    /** The cursor has been asked for no later number. */
-    private int cursorNumber;
-
-    private ScoredList(
-        @Nullable TermPostings postings, DocumentSet documents, double weight, int averageLength) {
-      this.postings = postings;
-      this.documents = documents;
-      this.weight = weight;
-      this.averageLength = averageLength;
-      postingCount = postings == null ? documents.getSize() : postings.estimateCount();
-      maxScore = weight * (postings == null ? 1 : postings.getMaxShare(averageLength));
-    }
-
-    PageBounds readBounds() throws IOException {
-      if (bounds == null) {
-        bounds = postings == null ? PageBounds.NONE : postings.readPageBounds(averageLength);
-      }
-      return bounds;
-    }
-
-    private PostingCursor seekCursor(TermPostings source, int number) throws IOException {
-      if (cursor == null || number < cursorNumber) {
-        cursor = source.openCursor();
-      }
-      cursorNumber = number;
-      return cursor;
-    }
-
-    /** Returns the first number from {@code start} on, or {@link PostingCursor#END}. */
-    int findNumber(int start) throws IOException {
-      if (postings != null) {
-        return seekCursor(postings, start).advanceTo(start);
-      }
-      int[] first = {PostingCursor.END};
-      documents.listMembers(start, PostingCursor.END, first);
-      return first[0];
-    }
-
-    /** See {@link PostingCursor#readPostings}. */
-    int readPostings(int start, int end, int[] numbers, int[] frequencies) throws IOException {
-      if (postings == null) {
-        int count = documents.listMembers(start, end, numbers);
-        Arrays.fill(frequencies, 0, count, 1);
-        return count;
-      }
-      int count = seekCursor(postings, start).readPostings(start, end, numbers, frequencies);
-      cursorNumber = count == 0 ? start : numbers[count - 1] + 1;
-      return count;
-    }
-
-    /** See {@link PostingCursor#readFrequencies}. */
-    void readFrequencies(int[] numbers, int count, int[] frequencies) throws IOException {
-      if (postings != null) {
-        seekCursor(postings, numbers[0]).readFrequencies(numbers, count, frequencies);
-        cursorNumber = numbers[count - 1];
-        return;
-      }
-      for (int index = 0; index < count; index++) {
-        frequencies[index] = documents.contains(numbers[index]) ? 1 : 0;
-      }
-    }
-  }
-
   /** Covers the rounding errors of a sum of scores in another order. */
   private static final double ROUNDING_MARGIN = 1 + 1e-12;
 
@@ -123,13 +39,13 @@ final class ScoredLists {
     this.isLeadRequired = isLeadRequired;
     Comparator<ScoredList> byLength = Comparator.comparingInt(list -> list.postingCount);
     if (leadClause >= 0) {
-      addClause(part, weights, leadClause);
+      addClause(part, weights, leadClause, true);
     }
     leadCount = lists.size();
     lists.sort(byLength);
     for (int clause = 0; clause < part.scoredMatches.length; clause++) {
       if (clause != leadClause) {
-        addClause(part, weights, clause);
+        addClause(part, weights, clause, false);
       }
     }
     lists.subList(leadCount, lists.size()).sort(byLength);
@@ -138,16 +54,33 @@ final class ScoredLists {
     sumLists();
   }
 
-  private void addClause(PartMatches part, ScoreWeights weights, int clause) {
+  private void addClause(PartMatches part, ScoreWeights weights, int clause, boolean isLead) {
     ClauseMatches matches = part.scoredMatches[clause];
     double weight = weights.inverseFrequencies()[clause];
     List<TermPostings> fields = matches.listRarestPostings();
-    if (fields.isEmpty() && !matches.documents.isEmpty()) {
-      lists.add(new ScoredList(null, matches.documents, weight, weights.averageLength()));
-    }
+    int averageLength = weights.averageLength();
     for (TermPostings postings : fields) {
-      lists.add(new ScoredList(postings, matches.documents, weight, weights.averageLength()));
+      lists.add(new ScoredList.Postings(postings, weight, averageLength));
     }
+    DocumentSet documents = matches.documents;
+    if (!fields.isEmpty() || documents.isEmpty()) {
+      return;
+    }
+    ShortDocuments shortDocuments = part.shortDocuments;
+    byte minLengthCode = 0;
+    if (isLead
+        && documents.getSize() > shortDocuments.numbers().length / 2
+        && shortDocuments.numbers().length > 0) {
+      DocumentSet shortMembers = shortDocuments.intersectWith(documents);
+      if (!shortMembers.isEmpty()) {
+        lists.add(
+            new ScoredList.Members(
+                shortMembers, weight, averageLength, part.lengthCodes, (byte) 0));
+      }
+      minLengthCode = shortDocuments.minOtherCode();
+    }
+    lists.add(
+        new ScoredList.Members(documents, weight, averageLength, part.lengthCodes, minLengthCode));
   }
 
   private void sumLists() {

@@ -19,10 +19,11 @@ final class CachedRegionReader implements RegionReader {
     }
   }
 
-  private static final int BUDGET_BYTES = 512 << 10;
+  /** About a millisecond, in bytes of a bitmap that take as long to read and intersect. */
+  private static final int BUDGET_BYTES = 3 << 20;
 
-  /** The cost of a system call, in bytes of postings that take as long to process. */
-  private static final int READ_COST_BYTES = 2048;
+  private static final int READ_COST_BYTES = 8192;
+  private static final int DECODING_COST_BYTES = 5;
 
   private final EventLoop loop;
 
@@ -45,11 +46,16 @@ final class CachedRegionReader implements RegionReader {
     }
   }
 
-  private void chargeRead(int costBytes) {
+  @Override
+  public void chargeDecoding(int count) {
+    chargeRead((long) count * DECODING_COST_BYTES);
+  }
+
+  private void chargeRead(long costBytes) {
     if (costBytes > BUDGET_BYTES - usedBytes) {
       throw new WouldBlockException(false);
     }
-    usedBytes += costBytes;
+    usedBytes += (int) costBytes;
     if (!isResetQueued) {
       isResetQueued = true;
       loop.execute(

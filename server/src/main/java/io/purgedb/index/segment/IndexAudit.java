@@ -144,6 +144,9 @@ public final class IndexAudit {
     if (Arrays.stream(numbers).allMatch(number -> number == PostingCursor.END)) {
       return;
     }
+    if (part instanceof Segment segment && segment.hasPositions) {
+      ListAudit.checkSegment(segment);
+    }
     int[] keyHashes = part.readKeyHashes();
     PairAudit pairs = new PairAudit();
     long[] sums = sumTermHashes(audits.getFirst().analyzer, part, numbers, pairs);

@@ -57,7 +57,7 @@ record PageTable(byte[] bytes, int start, int pageCount) {
             & ~(-1L << POSITION_END_BITS);
   }
 
-  private int getShareCode(int page) {
+  int getShareCode(int page) {
     return Bytes.getChar(bytes, start + page * ENTRY_BYTES + SHARE_OFFSET);
   }
 

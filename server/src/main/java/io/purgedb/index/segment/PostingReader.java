@@ -20,6 +20,7 @@ final class PostingReader implements PostingCursor {
   private static final int MAX_NARROW_WIDTH = BitWriter.MAX_WIDTH / 4;
 
   private final Segment segment;
+  private final RegionReader reader;
   private final byte[] lengthCodes;
   private final RegionWindow documentWindow;
   private final RegionWindow positionWindow;
@@ -87,6 +88,7 @@ final class PostingReader implements PostingCursor {
 
   PostingReader(Segment segment, RegionReader reader, int minReadBytes) {
     this.segment = segment;
+    this.reader = reader;
     this.lengthCodes = segment.lengthCodes;
     this.documentWindow = new RegionWindow(segment, reader, minReadBytes);
     this.positionWindow = new RegionWindow(segment, reader, minReadBytes);
@@ -190,6 +192,7 @@ final class PostingReader implements PostingCursor {
   }
 
   private void decodeGaps(int firstNumber) {
+    reader.chargeDecoding(count);
     int[] target = reserveNumbers();
     byte[] bytes = documentPart;
     int number = firstNumber - 1;
@@ -223,6 +226,7 @@ final class PostingReader implements PostingCursor {
   }
 
   private void decodeWords() {
+    reader.chargeDecoding(count);
     int[] target = reserveNumbers();
     for (int wordIndex = 0, position = 0; position < count; wordIndex++) {
       int base = bitmapStart + (wordIndex << 6);

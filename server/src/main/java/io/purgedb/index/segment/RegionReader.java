@@ -24,6 +24,11 @@ public interface RegionReader {
   /** Fills the first {@code length} bytes of {@code target}. */
   void readUnverified(Segment segment, long offset, byte[] target, int length) throws IOException;
 
+  /**
+   * Precedes decoding {@code count} postings, or bytes of terms or values. It may fail like a read.
+   */
+  default void chargeDecoding(int count) {}
+
   /** Returns the verified payload of {@code length} bytes at the start of a padded array. */
   default byte[] read(Segment segment, long offset, int length) throws IOException {
     byte[] region = new byte[length + Bytes.PADDING];
@@ -78,6 +83,11 @@ public interface RegionReader {
 
     Sequential(RegionReader source) {
       this.source = source;
+    }
+
+    @Override
+    public void chargeDecoding(int count) {
+      source.chargeDecoding(count);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.postings.PackedLongs;
+import io.purgedb.index.postings.ShortDocuments;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.postings.ValueCursor;
 import io.purgedb.model.BloomFilter;
@@ -138,6 +139,7 @@ public final class Segment extends IndexPart {
     lengthCodes = new byte[hasPositions ? documentCount : 0];
     keyPrefixes = new char[lengthCodes.length];
     metadata.get(lengthCodes).asCharBuffer().get(keyPrefixes);
+    shortDocuments = ShortDocuments.selectFrom(lengthCodes);
     metadata.position(metadata.position() + keyPrefixes.length * Character.BYTES);
     valuePages =
         hasPositions
@@ -238,6 +240,7 @@ public final class Segment extends IndexPart {
   public long getHeapSizeBytes() {
     return ordinals.getHeapSizeBytes()
         + 3L * lengthCodes.length
+        + 4L * shortDocuments.numbers().length
         + 12L * valuePages.offsets().length
         + 8L * (liveBits.length + bloomWords.length)
         + blocks.getHeapSizeBytes();

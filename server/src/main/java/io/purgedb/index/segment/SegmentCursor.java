@@ -201,6 +201,7 @@ public final class SegmentCursor extends TermIterator implements TermMatcher.Sor
   private void loadBlock(int index) throws IOException {
     if (index != blockIndex) {
       blockLength = segment.blocks.lengths.getInt(index);
+      reader.chargeDecoding(blockLength);
       block = reader.read(segment, segment.blocks.offsets.getLong(index), blockLength);
       blockIndex = index;
     }

@@ -51,6 +51,11 @@ public final class SegmentReader implements PartReader, RegionReader {
   }
 
   @Override
+  public void chargeDecoding(int count) {
+    delegate.chargeDecoding(count);
+  }
+
+  @Override
   public void visitTerms(TermQuery query, TermVisitor visitor) throws IOException {
     if (query.isExact() && !segment.mightContainStem(query.stemHash)) {
       return;

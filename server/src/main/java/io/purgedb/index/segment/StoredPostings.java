@@ -152,7 +152,8 @@ final class StoredPostings implements TermPostings {
       boolean readsAll = intersection.getSize() >= entry.pageCount / PAGES_PER_PROBE;
       intersection.retainCursor(openReader(readsAll ? rangeLength : 0, isLastUse, 0));
     } else {
-      intersection.retainNumbers((start, end, visitor) -> visitPages(start, end, isLastUse, visitor));
+      intersection.retainNumbers(
+          (start, end, visitor) -> visitPages(start, end, isLastUse, visitor));
     }
   }
 
@@ -226,7 +227,8 @@ final class StoredPostings implements TermPostings {
     return openReader(readTable(), content, 0);
   }
 
-  private PostingReader openReader(@Nullable PageTable pages, byte @Nullable [] parts, int minReadBytes) {
+  private PostingReader openReader(
+      @Nullable PageTable pages, byte @Nullable [] parts, int minReadBytes) {
     PostingReader postings = new PostingReader(segment, reader, minReadBytes);
     postings.openList(entry, pages, parts, false);
     return postings;

@@ -78,6 +78,7 @@ record ValuePages(int[] firstNumbers, long[] offsets) {
         if (number < currentNumber || number >= pageEndNumber) {
           int index = Arrays.binarySearch(firstNumbers, number);
           int page = index >= 0 ? index : -index - 2;
+          reader.chargeDecoding((int) (offsets[page + 1] - offsets[page]));
           end = window.loadRegion(offsets[page], offsets[page + 1], offsets[offsets.length - 1]);
           bytes = window.bytes;
           currentNumber = firstNumbers[page] - 1;
