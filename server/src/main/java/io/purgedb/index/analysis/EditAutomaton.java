@@ -25,8 +25,11 @@ final class EditAutomaton {
 
   private final int maxEditCount;
   private final int[] codePoints;
-  private final int[] sortedCodePoints;
-  private final byte[][] sortedEncodings;
+
+  /** The UTF-8 bytes of each of {@link #codePoints}, and their number. */
+  private final int[] encodings;
+
+  private final int[] encodingLengths;
 
   /** The result of {@link #findCharacter} for each ASCII character. */
   private final long[] asciiMatches = new long[128];
@@ -45,11 +48,12 @@ final class EditAutomaton {
   EditAutomaton(String text, int maxEditCount) {
     this.maxEditCount = maxEditCount;
     codePoints = text.codePoints().toArray();
-    sortedCodePoints = Arrays.stream(codePoints).sorted().distinct().toArray();
-    sortedEncodings = new byte[sortedCodePoints.length][];
-    Arrays.setAll(
-        sortedEncodings, index -> Character.toString(sortedCodePoints[index]).getBytes(UTF_8));
+    encodings = new int[codePoints.length];
+    encodingLengths = new int[codePoints.length];
     for (int index = 0; index < codePoints.length; index++) {
+      byte[] encoding = Character.toString(codePoints[index]).getBytes(UTF_8);
+      encodings[index] = Bytes.getInt(Arrays.copyOf(encoding, MAX_CHARACTER_BYTES), 0);
+      encodingLengths[index] = encoding.length;
       if (codePoints[index] < asciiMatches.length) {
         asciiMatches[codePoints[index]] |= 2L << index;
       }
@@ -146,7 +150,7 @@ final class EditAutomaton {
    */
   int findSuccessor() {
     while (depth >= 0) {
-      if (computeNextState(0)) {
+      if (hasEditLeft()) {
         // UTF-8 never contains the byte 0xFF.
         word[offsets[depth + 1] - 1]++;
         isSuccessorWord = false;
@@ -162,6 +166,16 @@ final class EditAutomaton {
     return -1;
   }
 
+  /** Returns whether any character may follow the first {@link #depth}. */
+  private boolean hasEditLeft() {
+    return (states[depth * STATE_LENGTH + maxEditCount - 1] & ((2L << codePoints.length) - 1)) != 0;
+  }
+
+  /** Returns whether the last tested word is the start of a matching one. */
+  boolean isLivePrefix() {
+    return characters[depth] == 0;
+  }
+
   /** Returns whether the last successor is the stem of a matching word. */
   boolean isSuccessorWord() {
     return isSuccessorWord;
@@ -169,18 +183,26 @@ final class EditAutomaton {
 
   /** With no edit left, only a character of the query can follow. */
   private boolean tryNextCharacter() {
-    for (int index = 0; index < sortedCodePoints.length; index++) {
-      int character = sortedCodePoints[index];
-      if (character > characters[depth] && computeNextState(findCharacter(character))) {
-        byte[] encoding = sortedEncodings[index];
-        System.arraycopy(encoding, 0, word, offsets[depth], encoding.length);
-        characters[depth] = character;
-        offsets[depth + 1] = offsets[depth] + encoding.length;
-        depth++;
-        passEnd();
-        return true;
+    int state = depth * STATE_LENGTH;
+    long swaps = states[state + (maxEditCount == 1 ? FIRST_SWAP : SECOND_SWAP)];
+    long indexes = (states[state + maxEditCount] | swaps >>> 2) & ~(-1L << codePoints.length);
+    int selected = -1;
+    for (; indexes != 0; indexes &= indexes - 1) {
+      int index = Long.numberOfTrailingZeros(indexes);
+      if (codePoints[index] > characters[depth]
+          && (selected < 0 || codePoints[index] < codePoints[selected])) {
+        selected = index;
       }
     }
-    return false;
+    if (selected < 0) {
+      return false;
+    }
+    computeNextState(findCharacter(codePoints[selected]));
+    Bytes.setInt(word, offsets[depth], encodings[selected]);
+    characters[depth] = codePoints[selected];
+    offsets[depth + 1] = offsets[depth] + encodingLengths[selected];
+    depth++;
+    passEnd();
+    return true;
   }
 }

@@ -28,8 +28,6 @@ public final class TermMatcher {
   /** Is null unless the query is fuzzy. */
   private final @Nullable EditAutomaton automaton;
 
-  private boolean matchesWord;
-
   TermMatcher(TermQuery query) {
     this.query = query;
     this.automaton =
@@ -44,7 +42,7 @@ public final class TermMatcher {
   }
 
   public boolean matchesTerm(byte[] term, int offset, int termLength) {
-    matchesWord =
+    boolean matchesWord =
         automaton == null
             ? query.hasLeadingBytes(term, offset, termLength)
             : automaton.matchesWord(term, offset, termLength - WordTokenizer.FIELD_HASH_BYTES - 1);
@@ -53,7 +51,7 @@ public final class TermMatcher {
 
   /** Moves from the last tested term to the next one that may match, or returns false. */
   public boolean skipTerms(SortedTerms terms) throws IOException {
-    if (automaton == null || matchesWord) {
+    if (automaton == null || automaton.isLivePrefix()) {
       return terms.advanceTerm();
     }
     int length = automaton.findSuccessor();

@@ -37,6 +37,7 @@ public final class Intersection {
   private int end;
   private int size;
   private boolean isBitmap;
+  private boolean hasOwnBitmap;
   private boolean isLastUse;
 
   /** As in {@link DocumentSet}. They are those of the first set, or the arrays above. */
@@ -50,6 +51,7 @@ public final class Intersection {
   public static Intersection startWith(DocumentSet set, boolean isLastUse) {
     Intersection intersection = INSTANCES.get();
     intersection.isLastUse = isLastUse;
+    intersection.hasOwnBitmap = false;
     intersection.start = set.start;
     intersection.end = set.end;
     intersection.size = set.getSize();
@@ -109,8 +111,9 @@ public final class Intersection {
     long[] mask = words;
     long[] kept = reserveWords();
     int wordCount = getWordCount();
-    if (mask != kept) {
+    if (!hasOwnBitmap) {
       System.arraycopy(mask, 0, kept, 0, wordCount);
+      hasOwnBitmap = true;
     }
     words = kept;
     for (int first = 0; first < wordCount; first += BLOCK_WORD_COUNT) {
