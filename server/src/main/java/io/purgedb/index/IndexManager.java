@@ -254,6 +254,19 @@ public final class IndexManager {
     return backlogBytes > resources.config.bufferBudgetBytes() / 4;
   }
 
+  /** Returns the changes that the index with {@code checkpointName} has left to build, or 0. */
+  public long countPendingBuildChanges(ShardStore copy, String checkpointName) {
+    return table.indexesByCopy.getOrDefault(copy, List.of()).stream()
+        .filter(fed -> fed.feeder().getState() != IndexStatus.State.READY)
+        .filter(
+            fed ->
+                checkpointName.equals(
+                    PurgeCheckpoint.INDEX_PREFIX
+                        + IndexCheckpoint.formatIndexId(fed.index().indexId)))
+        .mapToLong(fed -> fed.feeder().estimatePendingCount())
+        .sum();
+  }
+
   public @Nullable IndexStatus findStatus(ShardStore copy, long indexId) {
     FedCopy fed = table.findCopy(copy, indexId);
     if (fed == null) {

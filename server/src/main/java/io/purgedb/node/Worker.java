@@ -146,6 +146,7 @@ public final class Worker {
     adminWorker = new AdminWorker(parts);
     jobRunner = new JobRunner(parts);
     erasureWorker = new ErasureWorker(parts, jobRunner);
+    replication.getExpiry().setBuildProgress(indexManager::countPendingBuildChanges);
     new FeedSource(parts).registerMethods();
     replication.getMoveDriver().setConsumerGuard(new ConsumerMoveGuard(parts));
     registration =

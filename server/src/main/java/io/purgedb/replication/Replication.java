@@ -234,6 +234,10 @@ public final class Replication implements ChangeCursors {
     return recordReceiver;
   }
 
+  public CheckpointExpiry getExpiry() {
+    return expiry;
+  }
+
   public MoveDriver getMoveDriver() {
     return moveDriver;
   }

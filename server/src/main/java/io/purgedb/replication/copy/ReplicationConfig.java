@@ -30,7 +30,7 @@ public record ReplicationConfig(
    *
    * @param checkPeriod the time between checks, over which a consumer must gain on the log
    * @param maxSilence how long a checkpoint may pin records without advancing
-   * @param maxPinnedBytes what one consumer may pin on one worker, divided evenly among its copies
+   * @param maxPinnedBytes what all consumers may pin on one worker
    */
   public record Expiry(Duration checkPeriod, Duration maxSilence, long maxPinnedBytes) {}
 }

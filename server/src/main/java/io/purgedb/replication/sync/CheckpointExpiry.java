@@ -11,6 +11,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
+import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,19 +22,32 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Expires purge checkpoints, by policy or on an operator's command. The policy expires a consumer
- * that pins too many bytes or pins records for too long, unless it is reseeding or gaining on the
- * log. The eraser never expires, and neither do both peers of a copy.
+ * that pins more than the {@link PinnedBytesLimit} or pins records for too long, unless it is
+ * reseeding, gaining on the log, or an index whose build is gaining on its copy. The eraser never
+ * expires, and neither do both peers of a copy.
  */
 public final class CheckpointExpiry {
+  /** Tells how far the index builds are, whose checkpoints advance only at their end. */
+  @FunctionalInterface
+  public interface BuildProgress {
+    /** Returns the changes that the index {@code consumer} has left to build, or 0. */
+    long countPendingChanges(ShardStore copy, String consumer);
+  }
+
   private record Consumer(ShardId shard, String name) {}
 
   /**
    * A consumer at the previous check.
    *
    * @param stalledSinceNanos when it last advanced or pinned nothing
+   * @param pendingBuildCount see {@link BuildProgress}
    */
   private record Observation(
-      long sequence, long logSequence, long lagCount, long stalledSinceNanos) {}
+      long sequence,
+      long logSequence,
+      long lagCount,
+      long stalledSinceNanos,
+      long pendingBuildCount) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointExpiry.class);
 
@@ -43,6 +57,7 @@ public final class CheckpointExpiry {
   private final EventLoop loop;
   private final LocalCopies copies;
   private final ReplicationConfig.Expiry config;
+  private BuildProgress builds = (_, _) -> 0;
   private Map<Consumer, Observation> observations = new HashMap<>();
 
   public CheckpointExpiry(EventLoop loop, LocalCopies copies, ReplicationConfig.Expiry config) {
@@ -52,6 +67,10 @@ public final class CheckpointExpiry {
     loop.runAs(
         WorkClass.MAINTENANCE,
         () -> loop.scheduleRepeatedly(config.checkPeriod().toNanos(), this::applyPolicy));
+  }
+
+  public void setBuildProgress(BuildProgress builds) {
+    this.builds = builds;
   }
 
   /** Expires the checkpoint, or throws a {@link DatabaseException} that says why it must stay. */
@@ -87,12 +106,18 @@ public final class CheckpointExpiry {
   private void applyPolicy() {
     Map<Consumer, Observation> nextObservations = new HashMap<>();
     long stepNanos = config.maxSilence().toNanos() / STALL_STEP_COUNT;
-    for (ShardCopy copy : copies.activity.listBusyCopies()) {
+    List<ShardCopy> busyCopies = List.copyOf(copies.activity.listBusyCopies());
+    long limitBytes =
+        PinnedBytesLimit.computeLimit(
+            config.maxPinnedBytes(),
+            busyCopies.stream().mapToLong(CheckpointExpiry::computeMaxPinnedBytes).toArray());
+    for (ShardCopy copy : busyCopies) {
       List<CheckpointStall> stalls = new ArrayList<>();
       for (PurgeCheckpoint checkpoint : copy.store.getPurgeLog().getCheckpoints()) {
         if (!checkpoint.isExpired()) {
           Consumer consumer = new Consumer(copy.getShard(), checkpoint.consumer());
-          Observation observation = checkConsumer(copy, checkpoint, observations.get(consumer));
+          Observation observation =
+              checkConsumer(copy, checkpoint, observations.get(consumer), limitBytes);
           nextObservations.put(consumer, observation);
           long stepCount = (loop.getNanos() - observation.stalledSinceNanos()) / stepNanos;
           if (stepCount > 0) {
@@ -109,7 +134,7 @@ public final class CheckpointExpiry {
   }
 
   private Observation checkConsumer(
-      ShardCopy copy, PurgeCheckpoint checkpoint, @Nullable Observation previous) {
+      ShardCopy copy, PurgeCheckpoint checkpoint, @Nullable Observation previous, long limitBytes) {
     PurgeLog log = copy.store.getPurgeLog();
     long nowNanos = loop.getNanos();
     long lagCount = log.getRecordCount(checkpoint.sequence());
@@ -117,30 +142,49 @@ public final class CheckpointExpiry {
         checkpoint.consumer().equals(copy.role.targetLink.consumer)
             ? copy.role.targetLink
             : findLink(copy, checkpoint.consumer());
-    if (lagCount == 0 || (link != null && link.isPeerReseeding())) {
-      return new Observation(checkpoint.sequence(), log.getSequence(), lagCount, nowNanos);
+    long pendingBuildCount = builds.countPendingChanges(copy.store, checkpoint.consumer());
+    // The period in which a build ends also counts, because its commit follows later.
+    boolean isBuildGaining = previous != null && pendingBuildCount < previous.pendingBuildCount();
+    if (lagCount == 0 || isBuildGaining || (link != null && link.isPeerReseeding())) {
+      return new Observation(
+          checkpoint.sequence(), log.getSequence(), lagCount, nowNanos, pendingBuildCount);
     }
     if (previous == null) {
       long stalledNanos = CheckpointStall.readDurationNanos(copy.store, checkpoint);
       return new Observation(
-          checkpoint.sequence(), log.getSequence(), lagCount, nowNanos - stalledNanos);
+          checkpoint.sequence(),
+          log.getSequence(),
+          lagCount,
+          nowNanos - stalledNanos,
+          pendingBuildCount);
     }
     boolean hasAdvanced = checkpoint.sequence() > previous.sequence();
     boolean isGaining =
         checkpoint.sequence() >= previous.logSequence()
             || (hasAdvanced && lagCount <= previous.lagCount());
     long stalledSinceNanos = hasAdvanced ? nowNanos : previous.stalledSinceNanos();
-    // The records of a reseed or of a backlog transfer do not count as pinned bytes.
-    long exemptSequence =
-        Math.max(copy.reseed.getLastPurgeSequence(), TransferredRecords.getEndSequence(copy.store));
-    long pinnedBytes = log.getSizeBytes(Math.max(checkpoint.sequence(), exemptSequence));
     boolean isOverLimit =
-        pinnedBytes > config.maxPinnedBytes() / copies.getCopies().size()
+        computePinnedBytes(copy, checkpoint) > limitBytes
             || nowNanos - stalledSinceNanos > config.maxSilence().toNanos();
     if (isOverLimit && !isGaining && findRefusalReason(copy, checkpoint.consumer()) == null) {
       expire(copy, checkpoint.consumer());
     }
-    return new Observation(checkpoint.sequence(), log.getSequence(), lagCount, stalledSinceNanos);
+    return new Observation(
+        checkpoint.sequence(), log.getSequence(), lagCount, stalledSinceNanos, pendingBuildCount);
+  }
+
+  private static long computeMaxPinnedBytes(ShardCopy copy) {
+    return copy.store.getPurgeLog().getCheckpoints().stream()
+        .filter(checkpoint -> !checkpoint.isExpired())
+        .mapToLong(checkpoint -> computePinnedBytes(copy, checkpoint))
+        .reduce(0, Math::max);
+  }
+
+  private static long computePinnedBytes(ShardCopy copy, PurgeCheckpoint checkpoint) {
+    // The records of a reseed or of a backlog transfer do not count as pinned bytes.
+    long exemptSequence =
+        Math.max(copy.reseed.getLastPurgeSequence(), TransferredRecords.getEndSequence(copy.store));
+    return copy.store.getPurgeLog().getSizeBytes(Math.max(checkpoint.sequence(), exemptSequence));
   }
 
   private static @Nullable PeerLink findLink(ShardCopy copy, String consumer) {
