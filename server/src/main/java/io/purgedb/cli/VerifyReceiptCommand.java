@@ -68,6 +68,16 @@ final class VerifyReceiptCommand implements Callable<Integer> {
       description = "Confirm that the disks in unerased_disks were destroyed.")
   boolean areDisksDestroyed;
 
+  @Option(
+      names = "--consumers-reseeded",
+      description = "Confirm that the unconfirmed_consumers were reseeded or destroyed since.")
+  boolean areConsumersReseeded;
+
+  @Option(
+      names = "--require-all-holders",
+      description = "Fail if a repository or a device may still hold the documents.")
+  boolean requiresAllHolders;
+
   @Option(names = "--allow-no-match", description = "Accept an order that matched no document.")
   boolean allowsNoMatch;
 
@@ -114,6 +124,17 @@ final class VerifyReceiptCommand implements Callable<Integer> {
           receipt,
           "is authentic, but does not cover the disks %s; destroy them, and pass --disks-destroyed"
               .formatted(receipt.path("unerased_disks")));
+    }
+    if (!receipt.path("unconfirmed_consumers").isEmpty() && !areConsumersReseeded) {
+      throw createError(
+          receipt,
+          "is authentic, but the purge consumers %s have not confirmed it; reseed or destroy them, and pass --consumers-reseeded"
+              .formatted(receipt.path("unconfirmed_consumers")));
+    }
+    List<String> holders = RemainingHolders.describeHolders(receipt);
+    if (requiresAllHolders && !holders.isEmpty()) {
+      throw createError(
+          receipt, "is authentic, but does not cover every holder. " + String.join(" ", holders));
     }
     if (!hasKnownTarget(receipt) && !allowsNoMatch) {
       throw createError(
@@ -238,6 +259,8 @@ final class VerifyReceiptCommand implements Callable<Integer> {
 
   private static void printReceipt(ObjectNode receipt) {
     System.out.println("Receipt " + receipt.path("id").asString() + " is authentic and erased.");
+    RemainingHolders.describeHolders(receipt)
+        .forEach(sentence -> System.out.println("Warning: " + sentence));
     if (receipt.path("matched_count").asLong() == 0) {
       System.out.println("Warning: its order matched no document.");
     }
@@ -257,7 +280,8 @@ final class VerifyReceiptCommand implements Callable<Integer> {
             "released_at",
             "released_by",
             "repositories",
-            "unerased_disks")
+            "unerased_disks",
+            "unconfirmed_consumers")
         .filter(receipt::hasNonNull)
         .forEach(name -> System.out.println("  " + name + ": " + receipt.get(name)));
   }

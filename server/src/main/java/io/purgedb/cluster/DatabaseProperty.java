@@ -35,6 +35,7 @@ public enum DatabaseProperty {
   REGISTRY_EXPORT_TIME("_last_registry_export"),
   /** A purge consumer, whose checkpoints are valid only in the copies of its database. */
   CONSUMER(MetadataCommand.SetConsumer.PROPERTY_PREFIX),
+  CONSUMER_MIRROR(ConsumerMirrors.PREFIX),
   /** See {@link IndexVersions}. */
   INDEXES_VERSION("_indexes_version"),
   FORMER_LINK(LinkRules.FORMER_LINK_PROPERTY),

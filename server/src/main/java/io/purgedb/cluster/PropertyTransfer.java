@@ -25,7 +25,7 @@ public enum PropertyTransfer {
   RESHARD,
   /** From a deleted database to its retained registry, and from that to its successor. */
   DELETION,
-  /** From a primary to its standby. A peer of feature level 5 must select the same names. */
+  /** From a primary to its standby. A peer of an earlier release must select the same names. */
   STANDBY;
 
   private enum Policy {
@@ -94,6 +94,13 @@ public enum PropertyTransfer {
           switch (this) {
             case BACKUP, REPLACEMENT, LEVEL_5_REPLACEMENT, RESHARD, STANDBY -> Policy.SOURCE;
             case NEWER_FILE, DELETION -> Policy.UNION;
+          };
+      // A standby gets them apart from the other settings, because it may lack their level.
+      case CONSUMER_MIRROR ->
+          switch (this) {
+            case BACKUP, REPLACEMENT, RESHARD -> Policy.SOURCE;
+            case NEWER_FILE, DELETION -> Policy.UNION;
+            case LEVEL_5_REPLACEMENT, STANDBY -> Policy.TARGET;
           };
       // It goes with the records of unfinished orders. A standby has its own copies.
       case ACCEPTED_LOSS, LOSS_AT_DEMOTION ->

@@ -191,6 +191,7 @@ public final class Revocations {
           BACKUP_TIME,
           REGISTRY_EXPORT_TIME,
           CONSUMER,
+          CONSUMER_MIRROR,
           INDEXES_VERSION,
           FORMER_LINK,
           PROMOTION_VERSION,

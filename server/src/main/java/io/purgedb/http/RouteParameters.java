@@ -100,13 +100,14 @@ public final class RouteParameters {
       case "/{db}/_changes" -> CHANGES;
       case "/{db}/_design/{name}/_nouveau/{index}" -> SEARCH;
       case "/{db}/_index" -> isRead ? Set.of("skip", "limit") : Set.of();
+      case "/{db}/_purge_consumers/{name}" ->
+          route.method().equals(HttpMethod.DELETE) ? Set.of("destroyed") : Set.of();
       case "/{db}/_purge_consumers/{name}/purges" -> Set.of("cursor", "limit");
       case "/{db}/_find", "/{db}/_explain", "/{db}/_aggregate" -> Set.of("partition");
       case "/{db}/_revs_diff",
           "/{db}/_security",
           "/{db}/_compact",
           "/{db}/_purged_infos",
-          "/{db}/_purge_consumers/{name}",
           "/_cluster/nodes" ->
           Set.of();
       default -> null;

@@ -19,4 +19,7 @@ public record PurgeCheckpoint(
 
   /** The start of the name of each peer, before its copy index. */
   public static final String PEER_PREFIX = "peer/";
+
+  /** The start of the name of each consumer of the purge feed. */
+  public static final String EXTERNAL_PREFIX = "external/";
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -75,6 +76,41 @@ final class VerifyReceiptCommandTest {
     assertThatThrownBy(() -> verifyReceipt(null)).hasMessageContaining("was altered");
     signer.signReceipt(receipt);
     assertThatThrownBy(() -> verifyReceipt(null)).hasMessageContaining("its state is \"saved\"");
+  }
+
+  @Test
+  void unconfirmedConsumerNeedsAConfirmation() throws IOException {
+    receipt.putArray("unconfirmed_consumers").add("warehouse");
+    signer.signReceipt(receipt);
+    assertThatThrownBy(() -> verifyReceipt(null)).hasMessageContaining("warehouse");
+    command.areConsumersReseeded = true;
+    assertThat(verifyReceipt(null)).isZero();
+  }
+
+  @Test
+  void namesTheRepositoriesAndDevicesThatMayHoldTheDocuments() throws IOException {
+    receipt.put("erased_at", "2027-01-01T10:00:00.500Z").put("unconfirmed_device_count", 2);
+    ArrayNode repositories = receipt.putArray("repositories");
+    repositories
+        .addObject()
+        .put("location", "/stale")
+        .put("purged_through", "2027-01-01T10:00:00Z");
+    repositories
+        .addObject()
+        .put("location", "/current")
+        .put("purged_through", "2027-01-01T10:00:01Z");
+    signer.signReceipt(receipt);
+    assertThat(verifyReceipt(null)).isZero();
+
+    command.requiresAllHolders = true;
+    assertThatThrownBy(() -> verifyReceipt(null))
+        .hasMessageContainingAll("/stale may still hold", "2 registered device(s)")
+        .hasMessageNotContaining("/current");
+    repositories.remove(0);
+    signer.signReceipt(receipt.putNull("unconfirmed_device_count"));
+    assertThatThrownBy(() -> verifyReceipt(null)).hasMessageContaining("could not be read");
+    signer.signReceipt(receipt.put("unconfirmed_device_count", 0));
+    assertThat(verifyReceipt(null)).isZero();
   }
 
   @Test

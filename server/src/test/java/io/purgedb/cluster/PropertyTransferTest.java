@@ -99,6 +99,21 @@ final class PropertyTransferTest {
     assertThat(getSettings(NAME)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, COMPLETING", "2, PUBLISHING_RESHARD"})
+  void successorAndBackupNameTheConsumersAsDetached(int shardCount, RestorePhase phase) {
+    submit(new MetadataCommand.SetConsumer(original.id(), "search", 7, true));
+    String name = ConsumerMirrors.formatPropertyName("search");
+    submit(new MetadataCommand.SetDatabaseProperty(original.id(), name, "7"));
+    assertThat(ConsumerMirrors.listDetachedNames(getDatabase())).isEmpty();
+
+    submit(
+        new MetadataCommand.FinishRestore(beginRestore(NAME, Map.of(), true, shardCount, phase)));
+
+    assertThat(ConsumerMirrors.listDetachedNames(getDatabase())).containsExactly("search");
+    assertThat(createHeader().properties()).containsKey(name);
+  }
+
   @Test
   void reshardKeepsTheSettingsOfItsLastMoment() {
     setAll(BACKUP);

@@ -57,7 +57,8 @@ record ClusterAudit(
       ClusterMetadata cluster,
       DatabaseInfo database,
       List<List<Obligation>> obligationsByGroup,
-      List<Obligation> metadataObligations) {}
+      List<Obligation> metadataObligations,
+      Set<String> expiredConsumers) {}
 
   static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -69,6 +70,7 @@ record ClusterAudit(
   CompletableFuture<Findings> collectObligations(Round round, QueryService queries) {
     ClusterMetadata cluster = metadata.getCurrent();
     DatabaseInfo database = cluster.getCurrentState(round.database());
+    Set<String> expiredConsumers = ConcurrentHashMap.newKeySet();
     List<CompletableFuture<List<List<Obligation>>>> reports = new ArrayList<>();
     reports.add(completedFuture(round.repeatForGroups(listTransfers(cluster, database, round))));
     reports.add(
@@ -88,7 +90,9 @@ record ClusterAudit(
                             Collectors.toList()))
                     .forEach(
                         (workerIndex, shards) ->
-                            reports.add(auditWorker(round, nodeId, workerIndex, shards))));
+                            reports.add(
+                                auditWorker(
+                                    round, nodeId, workerIndex, shards, expiredConsumers))));
     CompletableFuture<List<Obligation>> metadataReport =
         round.includesMetadata()
             ? new MetadataAudit(workers.getFirst(), queries)
@@ -109,7 +113,8 @@ record ClusterAudit(
                                         .flatMap(answer -> answer.get(index).stream())
                                         .toList()))
                         .toList(),
-                    metadataObligations));
+                    metadataObligations,
+                    expiredConsumers));
   }
 
   /** Returns the shards of {@code round} of which each node may hold bytes, by node id. */
@@ -219,14 +224,22 @@ record ClusterAudit(
   }
 
   private CompletableFuture<List<List<Obligation>>> auditWorker(
-      Round round, int nodeId, int workerIndex, List<ErasureAuditor.AuditedShard> shards) {
+      Round round,
+      int nodeId,
+      int workerIndex,
+      List<ErasureAuditor.AuditedShard> shards,
+      Set<String> expiredConsumers) {
     ErasureAuditor.Request request =
         new ErasureAuditor.Request(
             new ErasureAuditor.Session(round.sessionId(), round.database().id()),
             round.groups(),
             shards);
     return requestReport(nodeId, workerIndex, request)
-        .thenApply(ErasureAuditor.Report::obligationsByGroup)
+        .thenApply(
+            report -> {
+              expiredConsumers.addAll(report.expiredConsumers());
+              return report.obligationsByGroup();
+            })
         .exceptionally(
             _ ->
                 round.repeatForGroups(

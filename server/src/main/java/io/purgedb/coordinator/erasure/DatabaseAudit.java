@@ -2,6 +2,7 @@ package io.purgedb.coordinator.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.cluster.ConsumerMirrors;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
@@ -16,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -53,6 +56,9 @@ final class DatabaseAudit {
     List<Obligation> groupObligations = List.of();
 
     int storedObligationsHash;
+
+    /** The external consumers that may not have received the purges. */
+    final SortedSet<String> unconfirmedConsumers = new TreeSet<>();
 
     AuditedOrder(OrderRecord order, Goal goal) {
       submission = order.submission();
@@ -122,8 +128,22 @@ final class DatabaseAudit {
    * the disks that no audit reaches. Fails with status 404 if the database is deleted or replaced.
    */
   CompletableFuture<List<UnerasedDisk>> awaitErasure(OrderRecord order) {
-    return addOrder(new AuditedOrder(order, Goal.ERASURE))
+    AuditedOrder audited = new AuditedOrder(order, Goal.ERASURE);
+    return addOrder(audited)
+        .thenCompose(disks -> storeUnconfirmedConsumers(audited).thenApply(_ -> disks))
         .thenCompose(disks -> auditOtherRequests(order, disks));
+  }
+
+  /** A standby stores nothing, because the receipts are those of its primary. */
+  private CompletableFuture<?> storeUnconfirmedConsumers(AuditedOrder audited) {
+    if (audited.unconfirmedConsumers.isEmpty()
+        || !records.getCurrentDatabase().getState().isServing()) {
+      return completedFuture(null);
+    }
+    List<String> names = List.copyOf(audited.unconfirmedConsumers);
+    return records
+        .updateRecord(audited.submission.id(), order -> order.addUnconfirmedConsumers(names))
+        .thenRunAsync(() -> {}, loop);
   }
 
   /**
@@ -320,7 +340,7 @@ final class DatabaseAudit {
         : audit
             .findChangedShards(round, findings)
             .thenAcceptAsync(
-                changedShards -> finishOrders(cleanOrders, changedShards),
+                changedShards -> finishOrders(cleanOrders, changedShards, findings),
                 task -> loop.execute(WorkClass.QUERY, task));
   }
 
@@ -329,10 +349,13 @@ final class DatabaseAudit {
   }
 
   /** A standby that is added after the latest metadata was read receives no purged document. */
-  private void finishOrders(List<AuditedOrder> cleanOrders, BitSet changedShards) {
+  private void finishOrders(
+      List<AuditedOrder> cleanOrders, BitSet changedShards, ClusterAudit.Findings findings) {
     DatabaseInfo database = records.getCurrentDatabase();
     for (AuditedOrder order : cleanOrders) {
       if (!order.shards.intersects(changedShards) && !awaitsStandby(database, order)) {
+        order.unconfirmedConsumers.addAll(findings.expiredConsumers());
+        order.unconfirmedConsumers.addAll(ConsumerMirrors.listDetachedNames(database));
         order.result.complete(
             Stream.concat(
                     audit.listUnerasedDisks(order.needsMetadataAudit).stream(),

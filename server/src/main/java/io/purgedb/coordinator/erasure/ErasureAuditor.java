@@ -2,6 +2,8 @@ package io.purgedb.coordinator.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.model.ShardId;
@@ -48,11 +50,16 @@ final class ErasureAuditor {
 
   record Request(Session session, List<OrderGroup> groups, List<AuditedShard> shards) {}
 
-  /** {@code obligationsByGroup} has the order of {@link Request#groups}. */
+  /**
+   * {@code obligationsByGroup} has the order of {@link Request#groups}.
+   *
+   * @param expiredConsumers the external consumers that an audited copy has expired
+   */
   record Report(
       List<List<Obligation>> obligationsByGroup,
       boolean retainsOverwrittenData,
-      boolean hasReplacedDirectory) {}
+      boolean hasReplacedDirectory,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> expiredConsumers) {}
 
   /** A copy that has applied a group's purges, through at most {@code purgeSequence}. */
   private record AppliedCopy(ShardStore store, long integrityId, long purgeSequence) {}
@@ -143,7 +150,23 @@ final class ErasureAuditor {
     return new Report(
         obligationsByGroup,
         parts.store().retainsOverwrittenData(),
-        ReplacedDirectory.isRecorded(parts.store()));
+        ReplacedDirectory.isRecorded(parts.store()),
+        listExpiredConsumers(request));
+  }
+
+  private List<String> listExpiredConsumers(Request request) {
+    return request.shards().stream()
+        .map(
+            shard ->
+                parts.store().findShard(new ShardId(request.session().databaseId(), shard.index())))
+        .filter(Objects::nonNull)
+        .flatMap(copy -> copy.getPurgeLog().getCheckpoints().stream())
+        .filter(PurgeCheckpoint::isExpired)
+        .map(PurgeCheckpoint::consumer)
+        .filter(name -> name.startsWith(PurgeCheckpoint.EXTERNAL_PREFIX))
+        .map(name -> name.substring(PurgeCheckpoint.EXTERNAL_PREFIX.length()))
+        .distinct()
+        .toList();
   }
 
   private boolean isValid(Progress entry) {
@@ -367,6 +390,7 @@ final class ErasureAuditor {
                         .toList())
             .toList(),
         reports.stream().anyMatch(Report::retainsOverwrittenData),
-        reports.stream().anyMatch(Report::hasReplacedDirectory));
+        reports.stream().anyMatch(Report::hasReplacedDirectory),
+        reports.stream().flatMap(report -> report.expiredConsumers().stream()).toList());
   }
 }

@@ -9,6 +9,8 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param retention null unless a legal hold kept the order from purging a target before it was
  *     saved
  * @param reopeningCount how often {@link #reopenOrder} was applied, or null for never
+ * @param unconfirmedConsumers see {@link Receipt}; null for none
  */
 record OrderRecord(
     Submission submission,
@@ -27,7 +30,8 @@ record OrderRecord(
     Phase phase,
     @Nullable Release release,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Retention retention,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer reopeningCount) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer reopeningCount,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> unconfirmedConsumers) {
   /**
    * What never changes. {@link Receipt} describes the components.
    *
@@ -232,7 +236,7 @@ record OrderRecord(
 
   static OrderRecord createAccepted(Submission submission, long targetCount, long matchedCount) {
     Outcome outcome = new Outcome(targetCount, matchedCount, 0, null, null, null, false);
-    return new OrderRecord(submission, outcome, new Accepted(), null, null, null);
+    return new OrderRecord(submission, outcome, new Accepted(), null, null, null, null);
   }
 
   /** Returns the more advanced record, or else {@code first}, with the release of either. */
@@ -240,7 +244,9 @@ record OrderRecord(
     OrderRecord merged =
         BinaryOperator.maxBy(PROGRESS_ORDER)
             .apply(first, second)
-            .withRelease(first.release != null ? first.release : second.release);
+            .withRelease(first.release != null ? first.release : second.release)
+            .addUnconfirmedConsumers(first.unconfirmedConsumers)
+            .addUnconfirmedConsumers(second.unconfirmedConsumers);
     return first.retention == null
             || second.retention == null
             || first.getReopeningCount() != second.getReopeningCount()
@@ -279,7 +285,13 @@ record OrderRecord(
   /** Returns a former primary's record without its progress, so that the original supersedes it. */
   OrderRecord withAwaitedHandover() {
     return new OrderRecord(
-        submission, outcome.withPurgedCount(0), new AwaitingHandover(), release, null, null);
+        submission,
+        outcome.withPurgedCount(0),
+        new AwaitingHandover(),
+        release,
+        null,
+        null,
+        unconfirmedConsumers);
   }
 
   /** An order that is not standing has no release yet if it was running on a former primary. */
@@ -294,19 +306,38 @@ record OrderRecord(
 
   OrderRecord withShardCount(int shardCount) {
     return new OrderRecord(
-        submission.withShardCount(shardCount), outcome, phase, release, retention, reopeningCount);
+        submission.withShardCount(shardCount),
+        outcome,
+        phase,
+        release,
+        retention,
+        reopeningCount,
+        unconfirmedConsumers);
   }
 
   OrderRecord withPhase(Phase newPhase) {
-    return new OrderRecord(submission, outcome, newPhase, release, retention, reopeningCount);
+    return new OrderRecord(
+        submission, outcome, newPhase, release, retention, reopeningCount, unconfirmedConsumers);
   }
 
   OrderRecord withOutcome(Outcome newOutcome) {
-    return new OrderRecord(submission, newOutcome, phase, release, retention, reopeningCount);
+    return new OrderRecord(
+        submission, newOutcome, phase, release, retention, reopeningCount, unconfirmedConsumers);
   }
 
   OrderRecord withRelease(@Nullable Release newRelease) {
-    return new OrderRecord(submission, outcome, phase, newRelease, retention, reopeningCount);
+    return new OrderRecord(
+        submission, outcome, phase, newRelease, retention, reopeningCount, unconfirmedConsumers);
+  }
+
+  OrderRecord addUnconfirmedConsumers(@Nullable List<String> names) {
+    if (names == null) {
+      return this;
+    }
+    SortedSet<String> union = new TreeSet<>(names);
+    union.addAll(Objects.requireNonNullElse(unconfirmedConsumers, List.of()));
+    return new OrderRecord(
+        submission, outcome, phase, release, retention, reopeningCount, List.copyOf(union));
   }
 
   Retention getRetention() {
@@ -329,7 +360,8 @@ record OrderRecord(
   }
 
   OrderRecord withRetention(Retention newRetention) {
-    return new OrderRecord(submission, outcome, phase, release, newRetention, reopeningCount);
+    return new OrderRecord(
+        submission, outcome, phase, release, newRetention, reopeningCount, unconfirmedConsumers);
   }
 
   /** Records that all targets but the retained ones were erased at {@code time}. */
@@ -375,7 +407,8 @@ record OrderRecord(
             ? null
             : new Release(submission.user, saved.savedAt),
         retained.retainedCount > 0 ? retained : null,
-        reopeningCount);
+        reopeningCount,
+        unconfirmedConsumers);
   }
 
   int getReopeningCount() {
@@ -396,6 +429,7 @@ record OrderRecord(
         saved,
         release,
         new Retention(retainedCount, List.of(), null),
-        getReopeningCount() + 1);
+        getReopeningCount() + 1,
+        unconfirmedConsumers);
   }
 }

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param shardCount the count to which {@code shards} refer; not in the API
  * @param owed what keeps a saved order from being erased, as of the latest audit
  * @param unerasedDisks the disks that the order cannot erase, as of the latest audit
+ * @param unconfirmedConsumers the external consumers that were expired or detached at the audit,
+ *     and may still hold the targets; null for none
  * @param error why the order failed
  */
 public record Receipt(
@@ -62,6 +64,7 @@ public record Receipt(
     @JsonIgnore @Nullable Integer shardCount,
     List<Obligation> owed,
     @Nullable List<UnerasedDisk> unerasedDisks,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> unconfirmedConsumers,
     @Nullable String error) {
 
   /** How an order names its documents. */
@@ -145,6 +148,7 @@ public record Receipt(
         submission.shardCount(),
         saved == null ? List.of() : saved.owed(),
         saved == null ? List.of() : saved.unerasedDisks(),
+        order.unconfirmedConsumers(),
         outcome.error());
   }
 

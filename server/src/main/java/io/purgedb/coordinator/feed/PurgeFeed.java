@@ -3,6 +3,7 @@ package io.purgedb.coordinator.feed;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.ConsumerMirrors;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
@@ -86,13 +87,49 @@ public final class PurgeFeed {
             registration ->
                 setConsumer(database, registration, true)
                     .thenCompose(
+                        next ->
+                            new MirrorRecorder(metadata, database)
+                                .recordMirror(registration)
+                                .thenApply(_ -> next))
+                    .thenCompose(
                         next -> createFirstCursor(next.getCurrentState(database), registration)));
   }
 
-  /** Removes the consumer's checkpoints, which releases the purge records that they retain. */
+  /**
+   * Removes the consumer's checkpoints, which releases the purge records that they retain. Later
+   * receipts name the consumer until it commits under a new registration.
+   */
   public CompletableFuture<?> unregisterConsumer(DatabaseInfo database, String name) {
     return readRegistration(database, name)
-        .thenCompose(registration -> setConsumer(database, registration, false));
+        .thenCompose(
+            registration ->
+                new MirrorRecorder(metadata, database)
+                    .recordMirror(registration)
+                    .thenCompose(_ -> setConsumer(database, registration, false)));
+  }
+
+  /** Removes any registration, and records that the consumer holds no documents. */
+  public CompletableFuture<?> confirmDestruction(DatabaseInfo database, String name) {
+    MirrorRecorder mirrors = new MirrorRecorder(metadata, database);
+    return metadata
+        .readLatest()
+        .thenCompose(
+            latest -> {
+              Registration registration =
+                  Registration.findByName(latest.getCurrentState(database), name);
+              if (registration == null && !mirrors.hasMirror(name)) {
+                throw createUnregisteredError();
+              }
+              return registration == null
+                  ? completedFuture(latest)
+                  : setConsumer(database, registration, false);
+            })
+        .thenCompose(_ -> mirrors.removeMirror(name));
+  }
+
+  /** See {@link ConsumerMirrors#listDetachedNames}. */
+  public List<String> listDetachedConsumers(DatabaseInfo database) {
+    return ConsumerMirrors.listDetachedNames(metadata.getCurrent().getCurrentState(database));
   }
 
   /** Returns at most {@code limit} ids, or one for each shard if that is more. */
@@ -165,11 +202,18 @@ public final class PurgeFeed {
         .toList();
   }
 
-  /** Completes once the checkpoint of each shard is durable on a majority of its copies. */
+  /**
+   * Completes once the checkpoint of each shard is durable on a majority of its copies. The first
+   * commit of a registration ends a reseed.
+   */
   public CompletableFuture<?> commitCheckpoint(
       DatabaseInfo database, String name, String cursorText) {
     return resolveCursor(database, name, cursorText)
-        .thenCompose(cursor -> commitCursor(database, cursor));
+        .thenCompose(
+            cursor ->
+                new MirrorRecorder(metadata, database)
+                    .markConsistent(cursor.registration())
+                    .thenCompose(_ -> commitCursor(database, cursor)));
   }
 
   static DatabaseException createGoneError(String reason) {
@@ -271,6 +315,10 @@ public final class PurgeFeed {
     }
   }
 
+  private static DatabaseException createUnregisteredError() {
+    return DatabaseException.createNotFound("The consumer is not registered.");
+  }
+
   private static DatabaseException createUnavailableError(int shard) {
     return DatabaseException.createUnavailable("Too few copies of shard " + shard + " can answer.");
   }
@@ -307,7 +355,7 @@ public final class PurgeFeed {
               Registration registration =
                   Registration.findByName(latest.getCurrentState(database), name);
               if (registration == null) {
-                throw DatabaseException.createNotFound("The consumer is not registered.");
+                throw createUnregisteredError();
               }
               return registration;
             });

@@ -2,6 +2,7 @@ package io.purgedb.coordinator.feed;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.storage.PurgeCheckpoint;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param token random for each registration, so that a reseed voids all earlier cursors
  */
 record Registration(String name, long token) {
-  static final String CHECKPOINT_PREFIX = "external/";
+  static final String CHECKPOINT_PREFIX = PurgeCheckpoint.EXTERNAL_PREFIX;
   private static final String PROPERTY_PREFIX = MetadataCommand.SetConsumer.PROPERTY_PREFIX;
 
   /**

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.ConsumerMirrors;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.LinkRules;
@@ -18,6 +19,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.shard.StateScan;
 import io.purgedb.transport.Codec;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The messages between two clusters, with those of the {@link HandoverProtocol}. Each is a {@link
@@ -42,18 +45,23 @@ final class PeerProtocol {
    * The settings of the primary in its metadata version {@code version}.
    *
    * @param lossRecords see {@link LegalHoldRules#exportLossRecords}
+   * @param consumerMirrors see {@link ConsumerMirrors}; null below feature level 7
    */
   record Settings(
       long version,
       int revsLimit,
       Map<String, String> properties,
-      Map<String, String> lossRecords) {
+      Map<String, String> lossRecords,
+      @Nullable Map<String, String> consumerMirrors) {
     static Settings selectFrom(ClusterMetadata cluster, DatabaseInfo database) {
       return new Settings(
           cluster.version(),
           database.revsLimit(),
           selectProperties(database),
-          LegalHoldRules.exportLossRecords(cluster, database));
+          LegalHoldRules.exportLossRecords(cluster, database),
+          cluster.hasFeatureLevel(FeatureLevels.LEVEL_7)
+              ? ConsumerMirrors.selectProperties(database)
+              : null);
     }
 
     static Map<String, String> selectProperties(DatabaseInfo database) {

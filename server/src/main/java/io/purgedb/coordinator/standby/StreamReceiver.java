@@ -3,6 +3,7 @@ package io.purgedb.coordinator.standby;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.purgedb.cluster.ConsumerMirrors;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.MetadataCommand;
@@ -11,6 +12,7 @@ import io.purgedb.coordinator.backup.BackupContext;
 import io.purgedb.coordinator.backup.StateWriter;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.StreamVersions;
 import io.purgedb.replication.chunk.ChunkClient;
 import io.purgedb.replication.quorum.RestoreProtocol;
@@ -19,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -118,8 +121,14 @@ record StreamReceiver(LinkSession session) {
       return lossRecords;
     }
     Map<String, String> actual = PeerProtocol.Settings.selectProperties(database);
-    return Stream.concat(actual.keySet().stream(), expected.properties().keySet().stream())
-        .filter(name -> !Objects.equals(actual.get(name), expected.properties().get(name)))
+    Map<String, String> target = new TreeMap<>(expected.properties());
+    if (expected.consumerMirrors() != null
+        && session.context().metadata().getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_7)) {
+      actual.putAll(ConsumerMirrors.selectProperties(database));
+      target.putAll(expected.consumerMirrors());
+    }
+    return Stream.concat(actual.keySet().stream(), target.keySet().stream())
+        .filter(name -> !Objects.equals(actual.get(name), target.get(name)))
         .map(
             name ->
                 new MetadataCommand.SetDatabaseProperty(
@@ -128,7 +137,7 @@ record StreamReceiver(LinkSession session) {
                     // A legal hold is never replaced.
                     name.startsWith(LegalHoldRules.PROPERTY_PREFIX) && actual.containsKey(name)
                         ? null
-                        : expected.properties().get(name)))
+                        : target.get(name)))
         .sorted(Comparator.comparing(change -> change.value() == null))
         .map(MetadataCommand.class::cast)
         .toList();

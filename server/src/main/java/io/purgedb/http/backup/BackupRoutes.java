@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.ConsumerMirrors;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.LegalHoldRules;
@@ -30,6 +31,7 @@ import io.purgedb.http.Response;
 import io.purgedb.http.Route;
 import io.purgedb.http.RouteTable;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
 import io.purgedb.transport.Codec;
@@ -283,12 +285,17 @@ public final class BackupRoutes {
       ClusterMetadata state, Request request, BackupProtocol.Header header) {
     Parameters parameters = request.getParameters();
     boolean replacesDatabase = parameters.getBoolean("replace", false);
+    Map<String, String> properties =
+        new TreeMap<>(RestoreRules.selectInitialProperties(header.properties(), replacesDatabase));
+    if (!state.hasFeatureLevel(FeatureLevels.LEVEL_7)) {
+      properties.keySet().removeIf(ConsumerMirrors::isMirror);
+    }
     return new MetadataCommand.BeginRestore(
         Objects.requireNonNullElse(parameters.findString("name"), header.name()),
         RestoreRules.selectShardCount(state, header.hashKey(), header.shardCount()),
         header.hashKey(),
         header.revsLimit(),
-        RestoreRules.selectInitialProperties(header.properties(), replacesDatabase),
+        properties,
         replacesDatabase,
         getInstanceId(parameters),
         new DatabaseState.Staging(

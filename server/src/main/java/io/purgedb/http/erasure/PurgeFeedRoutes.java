@@ -1,5 +1,6 @@
 package io.purgedb.http.erasure;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.http.Access;
@@ -7,6 +8,7 @@ import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.model.DatabaseException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,10 @@ import tools.jackson.databind.JsonNode;
 
 /** Serves {@code /{db}/_purge_consumers}. */
 public final class PurgeFeedRoutes {
+  private record Listing(
+      List<String> consumers,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> detachedConsumers) {}
+
   private static final String CONSUMER_PATTERN = "/{db}/_purge_consumers/{name}";
   private static final int MAX_LIMIT = 10_000;
 
@@ -25,12 +31,7 @@ public final class PurgeFeedRoutes {
 
   public void addTo(RouteTable routes) {
     routes.add(
-        HttpMethod.GET,
-        "/{db}/_purge_consumers",
-        Access.DATABASE_ADMIN,
-        request ->
-            feed.listConsumers(request.getDatabase())
-                .thenApply(names -> Response.serializeJson(200, Map.of("consumers", names))));
+        HttpMethod.GET, "/{db}/_purge_consumers", Access.DATABASE_ADMIN, this::listConsumers);
     routes.add(
         HttpMethod.PUT,
         CONSUMER_PATTERN,
@@ -38,13 +39,7 @@ public final class PurgeFeedRoutes {
         request ->
             feed.registerConsumer(request.getDatabase(), getName(request))
                 .thenApply(cursor -> Response.serializeJson(201, Map.of("cursor", cursor))));
-    routes.add(
-        HttpMethod.DELETE,
-        CONSUMER_PATTERN,
-        Access.DATABASE_ADMIN,
-        request ->
-            feed.unregisterConsumer(request.getDatabase(), getName(request))
-                .thenApply(_ -> Response.createOk(200)));
+    routes.add(HttpMethod.DELETE, CONSUMER_PATTERN, Access.DATABASE_ADMIN, this::removeConsumer);
     routes.add(
         HttpMethod.GET,
         CONSUMER_PATTERN + "/purges",
@@ -61,6 +56,21 @@ public final class PurgeFeedRoutes {
         CONSUMER_PATTERN + "/checkpoint",
         Access.DATABASE_ADMIN,
         this::commitCheckpoint);
+  }
+
+  private CompletableFuture<Response> listConsumers(Request request) {
+    return feed.listConsumers(request.getDatabase())
+        .thenApply(
+            names ->
+                ErasureRoutes.createResponse(
+                    new Listing(names, feed.listDetachedConsumers(request.getDatabase()))));
+  }
+
+  private CompletableFuture<Response> removeConsumer(Request request) {
+    return (request.getParameters().getBoolean("destroyed", false)
+            ? feed.confirmDestruction(request.getDatabase(), getName(request))
+            : feed.unregisterConsumer(request.getDatabase(), getName(request)))
+        .thenApply(_ -> Response.createOk(200));
   }
 
   private CompletableFuture<Response> readBatch(Request request, @Nullable String cursor) {
