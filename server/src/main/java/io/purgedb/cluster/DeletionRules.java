@@ -56,10 +56,11 @@ public final class DeletionRules {
         .toList();
   }
 
-  /** Returns whether a retained registry has {@code hashKey}, even an empty one. */
-  public static boolean hasRetained(ClusterMetadata state, byte[] hashKey) {
+  /** As {@link #listRetained}, with the empty registries. */
+  public static List<DatabaseInfo> listAllRetained(ClusterMetadata state, byte[] hashKey) {
     return listByKey(state, hashKey).stream()
-        .anyMatch(each -> each.getState() instanceof DatabaseState.Retained);
+        .filter(each -> each.getState() instanceof DatabaseState.Retained)
+        .toList();
   }
 
   public static boolean isEmptyRegistry(DatabaseInfo retained) {

@@ -34,7 +34,9 @@ public enum PropertyTransfer {
     /** The entries of the source replace those of the target, also if it has none. */
     SOURCE,
     /** The target gains the entries of the source, and the greater of two values. */
-    UNION
+    UNION,
+    /** The target gains the entries of the source, with their values. */
+    OVERLAY
   }
 
   /** Orders natural numbers by value. */
@@ -48,7 +50,9 @@ public enum PropertyTransfer {
     merged.keySet().removeIf(name -> getPolicy(name) == Policy.SOURCE);
     source.forEach(
         (name, value) -> {
-          if (copiesProperty(name)) {
+          if (getPolicy(name) == Policy.OVERLAY) {
+            merged.put(name, value);
+          } else if (copiesProperty(name)) {
             merged.merge(name, value, BinaryOperator.maxBy(VALUE_ORDER));
           }
         });
@@ -90,10 +94,17 @@ public enum PropertyTransfer {
             case DELETION -> Policy.TARGET;
           };
       // Receipts and audits depend on these, and the file of an earlier release may lack them.
-      case ACCESS_LOG, REPOSITORY, DETACHED_PEER ->
+      case ACCESS_LOG, DETACHED_PEER ->
           switch (this) {
             case BACKUP, REPLACEMENT, LEVEL_5_REPLACEMENT, RESHARD, STANDBY -> Policy.SOURCE;
             case NEWER_FILE, DELETION -> Policy.UNION;
+          };
+      // A restore may have lowered a time between two files.
+      case REPOSITORY ->
+          switch (this) {
+            case BACKUP, REPLACEMENT, LEVEL_5_REPLACEMENT, RESHARD, STANDBY -> Policy.SOURCE;
+            case NEWER_FILE -> Policy.OVERLAY;
+            case DELETION -> Policy.UNION;
           };
       // A standby gets them apart from the other settings, because it may lack their level.
       case CONSUMER_MIRROR ->

@@ -115,6 +115,16 @@ final class PropertyTransferTest {
   }
 
   @Test
+  void newerFileKeepsALoweredRepositoryTime() {
+    setProperty(REPOSITORY, CURRENT);
+    BackupProtocol.Header earlier = createHeader();
+    setProperty(REPOSITORY, BACKUP);
+
+    assertThat(earlier.withRestrictionsOf(createHeader()).properties())
+        .isEqualTo(createProperties(BACKUP, REPOSITORY));
+  }
+
+  @Test
   void reshardKeepsTheSettingsOfItsLastMoment() {
     setAll(BACKUP);
     long id = beginRestore(NAME, getDatabase().properties(), true, 2, RestorePhase.RESHARDING);

@@ -269,12 +269,15 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
   private CompletableFuture<?> limitRepositoryTimes(
       @Nullable DatabaseInfo replaced, DatabaseInfo staging) {
     if (replaced != null) {
-      return new RepositoryTimeLimit(context, StateReader.listShards(replaced), replaced, staging)
+      return new RepositoryTimeLimit(
+              context, List.of(replaced), StateReader.listShards(replaced), replaced, staging)
           .limitTimes();
     }
     ClusterMetadata cluster = metadata.getCurrent();
-    return DeletionRules.hasRetained(cluster, staging.hashKey())
-        ? new RepositoryTimeLimit(context, listRetainedShards(cluster, staging), staging, staging)
+    List<DatabaseInfo> registries = DeletionRules.listAllRetained(cluster, staging.hashKey());
+    return !registries.isEmpty()
+        ? new RepositoryTimeLimit(
+                context, registries, listRetainedShards(cluster, staging), staging, staging)
             .limitTimes()
         : completedFuture(null);
   }

@@ -82,7 +82,7 @@ final class StreamPass implements ChangeStream.Target {
                         PeerProtocol.MARK_RECEIVED, new PeerProtocol.SavedOrders(earlierOrders)))
         .thenComposeAsync(
             _ -> {
-              Checkpoint next = checkpoint.finishPass(startMillis).withOrders(savedOrders);
+              Checkpoint next = checkpoint.finishPass(startMillis, savedOrders);
               return session.callPeer(PeerProtocol.STORE_CHECKPOINT, next).thenApply(_ -> next);
             },
             loop);

@@ -10,10 +10,10 @@ final class CheckpointTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1024, 2047, 2048, 2912, 100_000})
   void finishedPassSupersedesTheCheckpointsOfItsAttempts(int finishedShardCount) {
-    Checkpoint interrupted = new Checkpoint(0, finishedShardCount, 0, List.of(), List.of());
+    Checkpoint interrupted = new Checkpoint(0, finishedShardCount, 0, null, List.of(), List.of());
 
-    Checkpoint first = interrupted.finishPass(1);
-    Checkpoint second = first.finishPass(2);
+    Checkpoint first = interrupted.finishPass(1, List.of());
+    Checkpoint second = first.finishPass(2, List.of());
 
     assertThat(first.computeVersion()).isGreaterThan(interrupted.computeVersion());
     assertThat(second.computeVersion()).isGreaterThan(first.computeVersion());

@@ -10,7 +10,6 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -73,7 +72,7 @@ final class RestoredReceiptTest extends RestoreTestBase {
   }
 
   @Test
-  void expectedFailureLoweredRepositoryTimeOutlastsADeletionAndTheRestoreOfAnEarlierFile() {
+  void loweredRepositoryTimeOutlastsADeletionAndTheRestoreOfAnEarlierFile() {
     startCluster(1);
     RestoreFixture.Backup earlier = restores.takeBackup();
     Receipt receipt = fixture.waitForState(saveIdOrder("a"), Receipt.State.ERASED);
@@ -88,7 +87,7 @@ final class RestoredReceiptTest extends RestoreTestBase {
     restores.deleteDatabase();
     restores.restoreBackup(registered);
 
-    KnownBugs.expectFailure("R317", () -> assertThat(isRepositoryTimeBefore(receipt)).isTrue());
+    assertThat(isRepositoryTimeBefore(receipt)).isTrue();
   }
 
   private void registerRepositoryAfter(Receipt receipt) {

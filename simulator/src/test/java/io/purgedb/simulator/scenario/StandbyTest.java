@@ -23,11 +23,11 @@ import io.purgedb.model.ShardId;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -187,7 +187,7 @@ final class StandbyTest {
   }
 
   @SeededTest
-  void expectedFailureForcedPromotionKeepsAnOrderOfTheLastCompletePass(long seed) {
+  void forcedPromotionKeepsAnOrderThatPrecedesThePrintedTime(long seed) {
     int markReceivedMethodId = 16;
     startClusters(seed, "a");
     fixture.lossRate = 1;
@@ -196,19 +196,21 @@ final class StandbyTest {
     fixture.scheduler.runFor(Duration.ofSeconds(2));
     fixture.droppedTexts.add(StandbyFixture.formatMethodText(markReceivedMethodId));
     fixture.lossRate = 0;
-    fixture.pollUntil(
+    BooleanSupplier isOrderIncluded =
         () ->
             Instant.parse(west.readStatus().completeThrough())
-                .isAfter(Instant.parse(saved.savedAt())));
+                .isAfter(Instant.parse(saved.savedAt()));
+    fixture.scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(isOrderIncluded.getAsBoolean()).isFalse();
+    fixture.droppedTexts.clear();
+    fixture.pollUntil(isOrderIncluded);
 
     fixture.lossRate = 1;
     west.forcePromotion();
     fixture.scheduler.runFor(Duration.ofSeconds(30));
 
     assertThat(west.readBodies("a")).isEmpty();
-    KnownBugs.expectFailure(
-        "M451",
-        () -> assertThat(west.readReceipt(orderId).state()).isNotEqualTo(Receipt.State.FAILED));
+    assertThat(west.readReceipt(orderId).state()).isNotEqualTo(Receipt.State.FAILED);
   }
 
   @SeededTest
