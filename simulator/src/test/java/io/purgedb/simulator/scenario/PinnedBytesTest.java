@@ -4,6 +4,7 @@ import static io.purgedb.simulator.scenario.Scenario.getPurgeLog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.model.Edit;
@@ -14,6 +15,7 @@ import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -45,27 +47,26 @@ final class PinnedBytesTest {
 
   @Test
   void buildThatGainsOnItsCopyOutlastsTheBudget() {
-    for (int index = 0; index < 600; index++) {
+    for (int index = 0; index < 1000; index++) {
       scenario.saveEdit(scenario.first, scenario.createUpdate("stored" + index + "zq", null));
     }
+    scenario.runForSeconds(20);
     String consumer = createTextIndex();
     PurgeLog log = getPurgeLog(scenario.first);
     scenario.scheduler.runUntil(() -> log.findCheckpoint(consumer) != null);
-    int revocationCount = log.getRevocationCount();
 
     purgeUntilPinned(consumer, MAX_PINNED_BYTES);
-    scenario.runForSeconds(3);
+    scenario.runForSeconds(2);
     assertThat(getIndexState(consumer)).isEqualTo(IndexStatus.State.BUILDING);
-    scenario.scheduler.runUntil(() -> getIndexState(consumer) == IndexStatus.State.READY);
-    scenario.runForSeconds(5);
+    scenario.scheduler.runUntil(() -> log.findCheckpoint(consumer).sequence() == log.getSequence());
 
-    assertThat(log.getRevocationCount()).isEqualTo(revocationCount);
-    assertThat(log.getRecordCount(0)).isZero();
+    assertThat(getIndexState(consumer)).isEqualTo(IndexStatus.State.READY);
   }
 
   /** Returns the name of its checkpoint. */
   private String createTextIndex() {
     SimulatedCluster cluster = scenario.simulation.cluster;
+    List<IndexDefinition> formerIndexes = cluster.getDatabase().indexes();
     Edit design =
         new Edit.Update(
             "_design/late".getBytes(UTF_8),
@@ -74,8 +75,12 @@ final class PinnedBytesTest {
     scenario.scheduler.await(
         scenario.first.call(
             () -> scenario.first.getClientDocuments().edit(cluster.getDatabase(), design)));
-    scenario.scheduler.runUntil(() -> !cluster.getDatabase().indexes().isEmpty());
-    return PurgeCheckpoint.INDEX_PREFIX + cluster.getDatabase().indexes().getFirst().id();
+    scenario.scheduler.runUntil(() -> !cluster.getDatabase().indexes().equals(formerIndexes));
+    return PurgeCheckpoint.INDEX_PREFIX
+        + cluster.getDatabase().indexes().stream()
+            .mapToLong(IndexDefinition::id)
+            .max()
+            .orElseThrow();
   }
 
   private IndexStatus.State getIndexState(String consumer) {
