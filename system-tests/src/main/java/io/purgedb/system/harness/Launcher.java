@@ -43,7 +43,7 @@ public final class Launcher {
     return startCommand(checkout, logFile, arguments);
   }
 
-  static Path getCheckout() {
+  public static Path getCheckout() {
     return checkout;
   }
 

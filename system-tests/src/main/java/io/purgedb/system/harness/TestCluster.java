@@ -72,10 +72,16 @@ public final class TestCluster implements AutoCloseable {
   /** Also reserves the ports for {@code spareNodeCount} calls of {@link #addSpareNode}. */
   public static TestCluster startCluster(
       Path directory, ClusterOptions options, int spareNodeCount) {
+    return startCluster(directory, options, spareNodeCount, Launcher.getCheckout());
+  }
+
+  /** As the other overload, for nodes that first run the checkout or release in {@code home}. */
+  public static TestCluster startCluster(
+      Path directory, ClusterOptions options, int spareNodeCount, Path home) {
     int capacity = options.nodeCount() + spareNodeCount;
     return startCluster(
         new TestCluster(directory, options.nodeCount(), capacity, capacity),
-        cluster -> cluster.startServers(options));
+        cluster -> cluster.startServers(options, home));
   }
 
   /** Starts a cluster with the same {@link ClusterOptions} in the subdirectory {@code name}. */
@@ -93,7 +99,7 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  private void startServers(ClusterOptions options) {
+  private void startServers(ClusterOptions options, Path home) {
     this.options = options;
     network =
         new ProxyNetwork(
@@ -102,7 +108,8 @@ public final class TestCluster implements AutoCloseable {
     if (hasLoopDisks()) {
       nodes.forEach(node -> node.getLoopDisk().createFileSystem());
     }
-    restoreNodes();
+    nodes.forEach(node -> node.startProcess(home));
+    nodes.forEach(TestNode::waitUntilUp);
   }
 
   private boolean hasLoopDisks() {

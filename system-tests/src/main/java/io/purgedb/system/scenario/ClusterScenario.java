@@ -1,6 +1,7 @@
 package io.purgedb.system.scenario;
 
 import io.purgedb.system.harness.ClusterOptions;
+import io.purgedb.system.harness.Launcher;
 import io.purgedb.system.harness.NodeFiles;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestNode;
@@ -59,6 +60,11 @@ abstract class ClusterScenario implements Callable<Integer> {
     return false;
   }
 
+  /** Returns the checkout or release that the nodes run first. */
+  Path getInitialRelease() {
+    return Launcher.getCheckout();
+  }
+
   /** Runs before the first node starts. */
   void prepareStart() {}
 
@@ -79,7 +85,8 @@ abstract class ClusterScenario implements Callable<Integer> {
     printProgress(
         "Starting %d nodes in %s, with the settings %s"
             .formatted(getNodeCount(), directory, options.settings()));
-    try (TestCluster cluster = TestCluster.startCluster(directory, options, getSpareNodeCount())) {
+    try (TestCluster cluster =
+        TestCluster.startCluster(directory, options, getSpareNodeCount(), getInitialRelease())) {
       try {
         runScenario(cluster);
       } catch (AssertionError failure) {

@@ -9,8 +9,6 @@ import io.purgedb.system.harness.TestNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import picocli.CommandLine.Command;
 
 /** Follows the documented upgrade to a {@link NextReleaseBuild}, with a rollback on the way. */
@@ -18,16 +16,7 @@ import picocli.CommandLine.Command;
     name = "rolling-upgrade",
     description =
         "Upgrades and rolls back one node at a time under open-loop load, and raises the feature level.")
-final class RollingUpgradeScenario extends LatencyScenario {
-  /** A time in which a load balancer would send no request to the node. */
-  private record Restart(int nodeIndex, long startMillis, long endMillis) {}
-
-  private final List<Restart> restarts = new ArrayList<>();
-
-  @Override
-  boolean needsProxies() {
-    return false;
-  }
+final class RollingUpgradeScenario extends RollingRestartScenario {
 
   @Override
   void runScenario(TestCluster cluster) {
@@ -71,45 +60,6 @@ final class RollingUpgradeScenario extends LatencyScenario {
           node.startProcess(nextRelease);
         });
 
-    Timeline timeline = Timeline.parseRun(bench.stopAndWaitForReport());
-    new ClusterAdmin(cluster).assertCopiesIdentical();
-    for (int nodeIndex = 0; nodeIndex < cluster.getNodes().size(); nodeIndex++) {
-      checkRunningNode(timeline, nodeIndex, startMillis);
-    }
-    assertConditions();
-  }
-
-  private void restartNode(TestCluster cluster, int nodeIndex, Path release) {
-    printProgress("Restarting node %d from %s".formatted(nodeIndex, release));
-    runWhileStopped(cluster, nodeIndex, () -> cluster.getNode(nodeIndex).startProcess(release));
-  }
-
-  private void runWhileStopped(TestCluster cluster, int nodeIndex, Runnable startAction) {
-    TestNode node = cluster.getNode(nodeIndex);
-    Polling.waitUntil(
-        node + " to be safe to stop",
-        () -> node.sendUntilDefinite("GET", "/_cluster/safe_to_stop?nodes=" + nodeIndex, null),
-        reply -> reply.expectStatus(200).required("is_safe").booleanValue());
-    long startMillis = System.currentTimeMillis();
-    node.stopProcess();
-    startAction.run();
-    node.waitUntilUp();
-    restarts.add(new Restart(nodeIndex, startMillis, System.currentTimeMillis()));
-  }
-
-  /** Omits the seconds that overlap a restart of the node. */
-  private void checkRunningNode(Timeline timeline, int nodeIndex, long startMillis) {
-    Timeline running =
-        timeline
-            .selectSeconds(startMillis, Long.MAX_VALUE)
-            .selectNodes(index -> index == nodeIndex);
-    for (Restart restart : restarts) {
-      if (restart.nodeIndex() == nodeIndex) {
-        running = running.removeSeconds(restart.startMillis(), restart.endMillis());
-      }
-    }
-    printPhase("Node " + nodeIndex + " while running", running);
-    checkSuccessPercent(
-        "Node " + nodeIndex + " while running", running, Timeline.ALL_OPERATIONS, 100);
+    finishRun(cluster, bench, startMillis);
   }
 }

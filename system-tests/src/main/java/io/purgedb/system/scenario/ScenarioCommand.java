@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       RegionsScenario.class,
       UpgradeScenario.class,
       RollingUpgradeScenario.class,
+      ReleaseUpgradeScenario.class,
       RecordCommand.class,
       CheckCommand.class
     })

@@ -53,6 +53,8 @@ final class UpgradeScenario extends ClusterScenario {
   void runScenario(TestCluster cluster) {
     TestNode node = cluster.getNode(0);
     TestNode laggingNode = cluster.getNode(LAGGING_NODE_INDEX);
+    // An unfinished selector order of a release up to 0.4.0 asks for its repetition.
+    boolean hasResumableOrders = !readVersion(node).matches("0\\.[1-4]\\..*");
     TestDatabase database = TestDatabase.createDatabase(cluster);
     String backupFile = cluster.getDirectory().resolve("old.backup").toString();
     String registryFile = cluster.getDirectory().resolve("old.registry").toString();
@@ -110,8 +112,7 @@ final class UpgradeScenario extends ClusterScenario {
           .containsAll(listIds(missedWrites));
     }
     waitForReceiptState(node, receiptPaths.getFirst(), "erased");
-    // A selector order that was unfinished at the upgrade asks for its repetition.
-    waitForReceiptState(node, receiptPaths.getLast(), "failed");
+    waitForReceiptState(node, receiptPaths.getLast(), hasResumableOrders ? "erased" : "failed");
     purgeGroup(node, database, afterUpgrade);
     waitUntilIdsErased(cluster, database);
     printProgress("Upgraded: both orders have ended, and no file holds a purged id");
@@ -131,6 +132,13 @@ final class UpgradeScenario extends ClusterScenario {
     waitUntilIdsErased(cluster, database);
     printProgress(
         "Deleted the database, and restored it with the earlier release's registry export");
+  }
+
+  private static String readVersion(TestNode node) {
+    return node.sendUntilDefinite("GET", "/", null)
+        .expectStatus(200)
+        .requiredAt("/vendor/version")
+        .stringValue();
   }
 
   private static DocumentGroup createGroup(TestNode node, TestDatabase database, String idPrefix) {
