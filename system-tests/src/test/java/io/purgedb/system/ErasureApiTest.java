@@ -162,13 +162,18 @@ class ErasureApiTest extends ThreeNodeTestBase {
             "POST", "/_cluster/checkpoints/expire?consumer=external/mirror", Map.of())
         .expectStatus(200);
     assertThat(runErase(Files.write(directory.resolve("ids.txt"), ids), "--reference=case 20"))
-        .contains("20/20 erased", "\"matched_count\":10");
+        .contains("20/20 erased", "\"matched_count\":10", "\"unconfirmed_consumers\":[\"mirror\"]");
     assertThat(runExample(mirrorFile)).contains("Registered", "1 documents");
     assertThat(Files.readString(mirrorFile))
         .contains("_design/search")
         .doesNotContain("qzmirroredid");
     assertThat(readJson("_erasures").findValuesAsString("reference"))
         .containsExactly("case 20", "case 19");
+    assertThat(readJson("_purge_consumers").has("detached_consumers")).isFalse();
+    sendRequest("DELETE", "_purge_consumers/mirror", null).expectStatus(200);
+    assertThat(readJson("_purge_consumers").path("detached_consumers")).hasToString("[\"mirror\"]");
+    sendRequest("DELETE", "_purge_consumers/mirror?destroyed=true", null).expectStatus(200);
+    assertThat(readJson("_purge_consumers")).hasToString("{\"consumers\":[]}");
   }
 
   @Test

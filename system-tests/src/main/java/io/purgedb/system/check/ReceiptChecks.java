@@ -173,6 +173,7 @@ final class ReceiptChecks {
       ReceiptCountChecks.checkCounts(history, order, receipts.getFirst().exchange, members);
       checkShards(order, members);
       checkAudit(receipt.isListed(), members);
+      checkConsumers(receipt.exchange, members);
       proofChecks.checkProof(order, receipt, members);
       if (index > 0) {
         checkProgress(receipts.get(index - 1).json, members);
@@ -280,6 +281,18 @@ final class ReceiptChecks {
 
   private static List<Integer> parseShards(JsonNode array) {
     return array.valueStream().map(JsonNode::intValue).toList();
+  }
+
+  /** A receipt may name the recorder's consumer only after its removal. */
+  private void checkConsumers(RecordedExchange exchange, MemberChecker members) {
+    boolean wasRemoved =
+        history.listExchanges(Kind.FEED_UNREGISTER).stream()
+            .anyMatch(removal -> removal.startMicros() < exchange.endMicros());
+    if (wasRemoved
+        && !members.getMember("saved_at").isNull()
+        && !members.getMember("unconfirmed_consumers").isMissingNode()) {
+      members.checkEqual("unconfirmed_consumers", List.of("\"recorder\""));
+    }
   }
 
   private void checkAudit(boolean isListed, MemberChecker members) {

@@ -68,6 +68,7 @@ final class ReceiptCases {
               "erased",
               "unerased_disks",
               List.of(Map.of("node", 0, "cause", "declared_lost"))),
+          createCase(BY_IDS, "erased", "unconfirmed_consumers", List.of("recorder")),
           createCase(BY_IDS, "saved", "unconfirmed_device_count", 1),
           createCase(BY_IDS, "saved", "error", "failed"));
 
