@@ -38,7 +38,9 @@ class BackupCommand implements Callable<Integer> {
       DatabaseScanner scanner = new DatabaseScanner(client, options.database);
       boolean hasLeafMarkers =
           getScope() == StateScan.Scope.REGISTRY && scanner.getHeader().supportsLeafMarkers();
-      BackupFile.Writer writer = new BackupFile.Writer(file.getStream(), hasLeafMarkers);
+      BackupFile.Writer writer =
+          new BackupFile.Writer(
+              file.getStream(), hasLeafMarkers, scanner.getHeader().supportsHeldLeaves());
       Progress progress = new Progress("Entries written");
       BackupPreamble preamble =
           BackupPreamble.writeFrames(scanner, writer, getScope() == StateScan.Scope.ALL, progress);

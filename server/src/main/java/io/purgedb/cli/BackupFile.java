@@ -78,6 +78,9 @@ final class BackupFile {
   /** Adds {@link FrameType#LEAF_MARKERS}. Only registry exports of feature level 6 have it. */
   private static final int LEAF_MARKERS_VERSION = 6;
 
+  /** Adds the held leaves of rules. Every file of feature level 7 has it. */
+  private static final int HELD_LEAVES_VERSION = 7;
+
   private static final int MIN_VERSION = 1;
 
   /** From this version on, the writer reads the receipts before the documents. */
@@ -99,13 +102,14 @@ final class BackupFile {
     private final CRC32C checksum = new CRC32C();
 
     Writer(OutputStream output) throws IOException {
-      this(output, false);
+      this(output, false, false);
     }
 
-    Writer(OutputStream output, boolean hasLeafMarkers) throws IOException {
+    Writer(OutputStream output, boolean hasLeafMarkers, boolean hasHeldLeaves) throws IOException {
       stream = new DataOutputStream(output);
       stream.write(MAGIC);
-      stream.writeInt(hasLeafMarkers ? LEAF_MARKERS_VERSION : VERSION);
+      int level6Version = hasLeafMarkers ? LEAF_MARKERS_VERSION : VERSION;
+      stream.writeInt(hasHeldLeaves ? HELD_LEAVES_VERSION : level6Version);
     }
 
     synchronized void writeFrame(FrameType type, byte[] payload) throws IOException {
@@ -159,10 +163,10 @@ final class BackupFile {
         throw new IOException(path + " is not a PurgeDB backup or registry export");
       }
       version = ByteBuffer.wrap(prefix).getInt(MAGIC.length);
-      if (version < MIN_VERSION || version > LEAF_MARKERS_VERSION) {
+      if (version < MIN_VERSION || version > HELD_LEAVES_VERSION) {
         throw new IOException(
             "%s has format version %d, expected %d to %d"
-                .formatted(path, version, MIN_VERSION, LEAF_MARKERS_VERSION));
+                .formatted(path, version, MIN_VERSION, HELD_LEAVES_VERSION));
       }
       Frame frame = readFrame();
       if (frame == null

@@ -157,7 +157,8 @@ final class RepositoryBackup {
             options.report);
     List<Manifest.@Nullable StoredObject> tables = convertTables(plan);
     ByteArrayOutputStream preambleBytes = new ByteArrayOutputStream();
-    BackupFile.Writer writer = new BackupFile.Writer(preambleBytes);
+    BackupFile.Writer writer =
+        new BackupFile.Writer(preambleBytes, false, scanner.getHeader().supportsHeldLeaves());
     Progress recordProgress = new Progress("Erasure records written");
     BackupPreamble preamble = BackupPreamble.writeFrames(scanner, writer, true, recordProgress);
     RuleSet allRules = createRuleSet(preamble.rules().listRules());

@@ -178,7 +178,12 @@ public final class Timelines {
    * created.
    */
   static int hashRoot(byte[] id, Revision root) {
-    return (int) ExactCover.computeKeyedHash(id, root).hashHigh() | Integer.MIN_VALUE;
+    return shortenHash(ExactCover.computeKeyedHash(id, root));
+  }
+
+  /** Returns the {@link #hashRoot} of the revision that has {@code keyedHash}. */
+  static int shortenHash(Revision keyedHash) {
+    return (int) keyedHash.hashHigh() | Integer.MIN_VALUE;
   }
 
   /**

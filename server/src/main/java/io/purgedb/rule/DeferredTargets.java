@@ -1,6 +1,7 @@
 package io.purgedb.rule;
 
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.HeldLeaf;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -18,9 +19,14 @@ import java.util.stream.Stream;
  *     RELEASED. The purge covers every revision that the target has by then
  * @param missingIdHashes the targets whose held revision a restored database has lacked; see {@link
  *     MissingTargetRules}
+ * @param heldLeaves the leaves of targets that a hold covered, sorted and distinct. They need
+ *     feature level 7
  */
 public record DeferredTargets(
-    List<DocumentKey> keys, boolean outlastsRelease, Set<Long> missingIdHashes) {
+    List<DocumentKey> keys,
+    boolean outlastsRelease,
+    Set<Long> missingIdHashes,
+    List<HeldLeaf> heldLeaves) {
   public static final DeferredTargets NONE = new DeferredTargets(List.of(), false);
 
   /** Encodes {@code outlastsRelease}. Release 0.5.0 takes it for a target without a document. */
@@ -35,7 +41,7 @@ public record DeferredTargets(
       ID_HASH_ORDER.thenComparing(Comparator.naturalOrder());
 
   public DeferredTargets(List<DocumentKey> keys, boolean outlastsRelease) {
-    this(keys, outlastsRelease, Set.of());
+    this(keys, outlastsRelease, Set.of(), List.of());
   }
 
   public static DeferredTargets fromKeys(Stream<DocumentKey> keys) {
@@ -44,7 +50,7 @@ public record DeferredTargets(
 
   /** Returns {@code keys} as missing targets. */
   public static DeferredTargets createMissing(List<DocumentKey> keys) {
-    return new DeferredTargets(List.of(), true, collectIdHashes(keys.stream()))
+    return new DeferredTargets(List.of(), true, collectIdHashes(keys.stream()), List.of())
         .withKeys(keys.stream());
   }
 
@@ -57,7 +63,8 @@ public record DeferredTargets(
     return new DeferredTargets(
             List.of(),
             keys.contains(OUTLASTS_RELEASE_KEY),
-            collectIdHashes(keys.stream().filter(isMissingMarker)))
+            collectIdHashes(keys.stream().filter(isMissingMarker)),
+            List.of())
         .withKeys(
             keys.stream()
                 .filter(key -> !key.equals(OUTLASTS_RELEASE_KEY) && !isMissingMarker.test(key)));
@@ -74,7 +81,12 @@ public record DeferredTargets(
                     missingIdHashes.stream().map(idHash -> new DocumentKey(MARKER_HIGH, idHash)))));
   }
 
-  int countEncodedKeys() {
+  /** Returns a number that each change by {@link #mergeTargets} raises. */
+  int countEntries() {
+    return countEncodedKeys() + heldLeaves.size();
+  }
+
+  private int countEncodedKeys() {
     return keys.size() + (outlastsRelease ? 1 : 0) + missingIdHashes.size();
   }
 
@@ -85,8 +97,24 @@ public record DeferredTargets(
         : new DeferredTargets(
             sortedKeys,
             outlastsRelease,
-            collectIdHashes(
-                sortedKeys.stream().filter(key -> missingIdHashes.contains(key.low()))));
+            collectIdHashes(sortedKeys.stream().filter(key -> missingIdHashes.contains(key.low()))),
+            heldLeaves.stream().filter(leaf -> containsIdHash(sortedKeys, leaf.idHash())).toList());
+  }
+
+  /** {@code newLeaves} must belong to the targets. */
+  public DeferredTargets withHeldLeaves(Stream<HeldLeaf> newLeaves) {
+    return new DeferredTargets(
+        keys, outlastsRelease, missingIdHashes, newLeaves.distinct().sorted().toList());
+  }
+
+  /** Returns no leaf for a target that was deferred below feature level 7. */
+  public List<HeldLeaf> findHeldLeaves(long idHash) {
+    int startIndex = -Collections.binarySearch(heldLeaves, new HeldLeaf(idHash, -1, 0)) - 1;
+    int endIndex = startIndex;
+    while (endIndex < heldLeaves.size() && heldLeaves.get(endIndex).idHash() == idHash) {
+      endIndex++;
+    }
+    return heldLeaves.subList(startIndex, endIndex);
   }
 
   private static Set<Long> collectIdHashes(Stream<DocumentKey> keys) {
@@ -106,13 +134,19 @@ public record DeferredTargets(
     return keys.isEmpty();
   }
 
-  boolean containsIdHash(long idHash) {
-    return Collections.binarySearch(keys, new DocumentKey(0, idHash), ID_HASH_ORDER) >= 0;
+  public boolean containsIdHash(long idHash) {
+    return containsIdHash(keys, idHash);
+  }
+
+  private static boolean containsIdHash(List<DocumentKey> sortedKeys, long idHash) {
+    return Collections.binarySearch(sortedKeys, new DocumentKey(0, idHash), ID_HASH_ORDER) >= 0;
   }
 
   DeferredTargets mergeTargets(DeferredTargets other) {
     return (outlastsRelease || !other.outlastsRelease)
             && missingIdHashes.containsAll(other.missingIdHashes)
+            && other.heldLeaves.stream()
+                .allMatch(leaf -> Collections.binarySearch(heldLeaves, leaf) >= 0)
             && other.keys.stream()
                 .allMatch(key -> Collections.binarySearch(keys, key, KEY_ORDER) >= 0)
         ? this
@@ -120,6 +154,10 @@ public record DeferredTargets(
             sortKeys(Stream.concat(keys.stream(), other.keys.stream())),
             outlastsRelease || other.outlastsRelease,
             Stream.concat(missingIdHashes.stream(), other.missingIdHashes.stream())
-                .collect(Collectors.toUnmodifiableSet()));
+                .collect(Collectors.toUnmodifiableSet()),
+            Stream.concat(heldLeaves.stream(), other.heldLeaves.stream())
+                .distinct()
+                .sorted()
+                .toList());
   }
 }

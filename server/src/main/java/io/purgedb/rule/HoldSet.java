@@ -130,6 +130,17 @@ public final class HoldSet {
     return hasher.hashPartition(partition.getLowerBound());
   }
 
+  /**
+   * Returns false if the id of {@code document} is known, and outside the partition of {@code
+   * hold}.
+   */
+  public boolean mayIncludePartitionOf(LegalHold hold, Document document) {
+    long partitionHash = hold.scope().partitionHash();
+    return partitionHash == Rule.ALL_PARTITIONS
+        || document.leaves().isEmpty()
+        || partitionHash == hasher.hashPartition(document.id());
+  }
+
   /** Returns the holds, ordered by name. */
   public List<LegalHold> listHolds() {
     return List.copyOf(holdsByName.values());

@@ -4,6 +4,7 @@ import io.purgedb.model.Covers;
 import io.purgedb.model.DiscardedHistory;
 import io.purgedb.model.Document;
 import io.purgedb.model.Exemption;
+import io.purgedb.model.HeldLeaf;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.RuleId;
 import java.util.ArrayList;
@@ -33,7 +34,10 @@ public record MissingTargetRules(RuleSet rules) {
   }
 
   private boolean isMissing(Document document, RuleId orderId) {
-    return DiscardedHistory.lacksUnpurgedLeaf(document) || wasMissing(document, orderId);
+    List<HeldLeaf> leaves = getDeferredTargets(orderId).findHeldLeaves(document.key().low());
+    return leaves.isEmpty()
+        ? DiscardedHistory.lacksUnpurgedLeaf(document) || wasMissing(document, orderId)
+        : HeldLeaf.lacksAnyLeaf(document, leaves);
   }
 
   /**
@@ -62,7 +66,7 @@ public record MissingTargetRules(RuleSet rules) {
    * Returns whether {@code document}, which awaits the purge of {@code orderId}, may be missing.
    */
   boolean lacksHeldLeaf(Document document, RuleId orderId) {
-    return DiscardedHistory.lacksLatestLeaf(document) || wasMissing(document, orderId);
+    return document.leaves().isEmpty() || isMissing(document, orderId);
   }
 
   private boolean wasMissing(Document document, RuleId orderId) {

@@ -117,7 +117,7 @@ public final class RuleSet {
 
   private void updateTotals(Rule rule, int sign) {
     Kind kind = rule.selector().getKind();
-    long deferredCount = rule.deferredTargets().countEncodedKeys();
+    long deferredCount = rule.deferredTargets().countEntries();
     stateDigest += sign * rule.id().mixInto(deferredCount << Byte.SIZE | encodeState(rule));
     hashedCount += kind == Kind.HASHED ? sign : 0;
     erasedCount += kind == Kind.ERASED ? sign : 0;

@@ -15,6 +15,7 @@ import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.LegacyCollisions;
 import io.purgedb.model.RuleRecords;
@@ -171,7 +172,11 @@ public final class RestoreService {
                     staging, LegacyRestoreFilter.createUnfinishedOrderStates(staging, entries)));
   }
 
-  public CompletableFuture<?> uploadRules(DatabaseInfo staging, RuleBatch batch) {
+  public CompletableFuture<?> uploadRules(DatabaseInfo staging, RuleBatch uploaded) {
+    RuleBatch batch =
+        metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_7)
+            ? uploaded
+            : uploaded.withoutHeldLeaves();
     checkPhase(staging, RestorePhase.RECEIVING_REGISTRY::equals);
     if (batch.shardIndex() < 0
         || batch.shardIndex() >= staging.getShardCount()

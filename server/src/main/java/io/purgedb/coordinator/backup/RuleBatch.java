@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Rules of one shard on their way to another database. There {@link RuleGaps} copies each selector
@@ -28,6 +29,12 @@ public record RuleBatch(int shardIndex, List<Rule> rules) {
                   buffer.writeInt(batch.shardIndex()), batch.rules(), RuleCodec::writeRule),
           buffer ->
               new RuleBatch(buffer.readInt(), Encoding.readList(buffer, RuleCodec::readRule)));
+
+  /** The form between a primary and its standby, whose feature levels may differ. */
+  public static final Codec<RuleBatch> PEER_CODEC =
+      new Codec<>(
+          (buffer, batch) -> CODEC.writer().accept(buffer, batch.withoutHeldLeaves()),
+          CODEC.reader());
 
   /**
    * Returns the transferable rules among {@code records}.
@@ -123,6 +130,17 @@ public record RuleBatch(int shardIndex, List<Rule> rules) {
                 rule.deferredTargets().keys().stream()
                     .flatMap(key -> split.listNewKeys(key).stream())
                     .filter(key -> key.getShardIndex(split.newShardCount()) == childIndex)));
+  }
+
+  /** Returns the batch in the form of feature level 6. */
+  RuleBatch withoutHeldLeaves() {
+    return new RuleBatch(
+        shardIndex,
+        rules.stream()
+            .map(
+                rule ->
+                    rule.withDeferredTargets(rule.deferredTargets().withHeldLeaves(Stream.empty())))
+            .toList());
   }
 
   public List<Rule> listSelectorRules() {

@@ -9,9 +9,8 @@ import org.jspecify.annotations.Nullable;
  * MissingTargets}. The lists hold keyed hashes, are sorted and only grow.
  *
  * @param unrelatedHoldHashes the holds by selector or partition that covered no target
- * @param missingStateHashes the states of targets that lack a held revision
- * @param revertedStateHashes the held states that are below a leaf which an earlier restore
- *     discarded
+ * @param missingStateHashes only release 0.6.0 adds to it, and needs it after a rollback
+ * @param revertedStateHashes as {@code missingStateHashes}
  */
 record HoldFindings(
     List<Long> unrelatedHoldHashes, List<Long> missingStateHashes, List<Long> revertedStateHashes) {

@@ -1,60 +1,56 @@
 package io.purgedb.coordinator.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.DiscardedHistory;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.HeldLeaf;
+import io.purgedb.rule.DeferredTargets;
 import io.purgedb.rule.HoldSet;
 import io.purgedb.rule.LegalHold;
 import io.purgedb.runtime.Futures;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
- * Finds the retained targets of an order whose held revisions the database lacks, as after the
- * restore of an earlier backup. No copy refuses their purge, which would remove them from every
- * later backup. Thread-safe.
+ * Records the held leaves of an order's deferred targets, and finds the targets that lack one, as
+ * after the restore of an earlier backup. The order retains those while a hold may cover the
+ * missing leaf, because its purge would remove that leaf from every later backup. Thread-safe.
  */
 final class MissingTargets {
   /** A read returns the bodies of the document. */
   private static final int MAX_CONCURRENT_READ_COUNT = 16;
 
   /** {@code idHashes} is sorted, and empty for a hold by content or partition. */
-  private record NamedHold(String name, long[] idHashes) {}
+  private record IndexedHold(LegalHold hold, long[] idHashes) {}
 
-  private record MissingTarget(long stateHash, List<String> holdNames) {}
+  /** {@code lacksLeaf} is false if only the lack of a record makes the target count as missing. */
+  private record MissingTarget(List<String> holdNames, boolean lacksLeaf) {}
 
   private final OrderResources resources;
   private final OrderRecords records;
   private final OrderRecord order;
   private final boolean isRestored;
   private final HoldSet currentHolds;
-  private final List<NamedHold> holds;
-
-  /** Whether no hold has ended since the last attempt, when each unpurged target had one. */
-  private final boolean hasAllRecordedHolds;
-
-  private final Set<Long> recordedStateHashes;
+  private final List<IndexedHold> relatedHolds;
   private final Map<DocumentKey, MissingTarget> missingTargetsByKey = new ConcurrentSkipListMap<>();
-  private final Set<Long> foundIdHashes = ConcurrentHashMap.newKeySet();
-  private final Set<Long> coveredStateHashes = ConcurrentHashMap.newKeySet();
-  private final Set<Long> revertedStateHashes = ConcurrentHashMap.newKeySet();
-  private final Set<String> coveringHoldNames = ConcurrentHashMap.newKeySet();
+  private final Map<Long, DocumentKey> storedKeysByIdHash = new ConcurrentHashMap<>();
 
   /** {@code isRestored} says whether a restore has brought {@code order} into the database. */
   MissingTargets(
@@ -64,65 +60,73 @@ final class MissingTargets {
     this.order = order;
     this.isRestored = isRestored;
     currentHolds = records.getCurrentDatabase().getHolds();
-    holds =
+    relatedHolds =
         currentHolds.listHolds().stream()
             .filter(this::mayCoverTarget)
-            .map(MissingTargets::decodeHold)
+            .map(hold -> new IndexedHold(hold, hold.scope().decodeIdHashes()))
             .toList();
-    OrderRecord.Retention retention = order.getRetention();
-    hasAllRecordedHolds =
-        !retention.holdNames().isEmpty()
-            && retention.holdNames().stream().allMatch(name -> currentHolds.findHold(name) != null);
-    HoldFindings findings = retention.findings();
-    recordedStateHashes = findings == null ? Set.of() : Set.copyOf(findings.missingStateHashes());
   }
 
   /**
    * No selector can be tested against a missing revision, so each hold counts that no attempt has
-   * found to cover no target. A record from before feature level 6 has no such findings, but names
-   * each hold that preceded the order and covers a target.
+   * found to cover no target.
    */
   private boolean mayCoverTarget(LegalHold hold) {
-    List<String> names = order.getRetention().holdNames();
-    if (names.isEmpty()) {
-      return isRestored;
-    }
     HoldFindings findings = order.getRetention().findings();
-    return names.contains(hold.name())
-        || (findings == null
-            ? Instant.parse(hold.createdAt()).toEpochMilli()
-                >= OrderIds.getEpochMillis(order.getId())
-            : Collections.binarySearch(findings.unrelatedHoldHashes(), hashHold(hold)) < 0);
+    return findings == null
+        || order.getRetention().holdNames().contains(hold.name())
+        || Collections.binarySearch(findings.unrelatedHoldHashes(), hashHold(hold)) < 0;
   }
 
   /** A released name can be used again. */
   private long hashHold(LegalHold hold) {
-    return hashText(hold.name() + " " + hold.createdAt());
+    byte[] text = (hold.name() + " " + hold.createdAt()).getBytes(UTF_8);
+    return DocumentKey.compute(records.database().hashKey(), text).low();
   }
 
-  /** Changes with each purge of the target, and with each restore of other leaves. */
-  private long hashState(Document state) {
-    return hashText(
-        state.leaves().stream()
-            .map(leaf -> leaf.revision().toString())
-            .collect(
-                Collectors.joining(
-                    " ", state.key().low() + " " + state.covers().getRootEpoch() + " ", "")));
-  }
-
-  private long hashText(String text) {
-    return DocumentKey.compute(records.database().hashKey(), text.getBytes(UTF_8)).low();
-  }
-
-  private static NamedHold decodeHold(LegalHold hold) {
-    return new NamedHold(hold.name(), hold.scope().decodeIdHashes());
-  }
-
-  /** Returns {@code keys} without those that a hold may cover in a backup. */
-  CompletableFuture<List<DocumentKey>> removeMissingKeys(List<DocumentKey> keys) {
+  /**
+   * Returns the keys of the {@code targets} that a restored order must defer without an attempt to
+   * purge them: those that it has deferred before, and those that lack their latest leaf.
+   */
+  CompletableFuture<Set<DocumentKey>> selectKeysToDefer(List<Target> targets) {
+    if (!isRestored || relatedHolds.isEmpty()) {
+      return completedFuture(Set.of());
+    }
+    Set<DocumentKey> keys = ConcurrentHashMap.newKeySet();
+    Set<Long> intactIdHashes = ConcurrentHashMap.newKeySet();
     return visitStates(
-            holds.isEmpty() ? List.of() : removeClassifiedKeys(keys), this::classifyState)
-        .thenApply(_ -> removeClassifiedKeys(keys));
+            targets.stream().filter(Target::wasStored).map(Target::key).toList(),
+            state -> {
+              if (DiscardedHistory.lacksUnpurgedLeaf(state)) {
+                keys.add(state.key());
+              } else {
+                intactIdHashes.add(state.key().low());
+              }
+            })
+        .thenCompose(
+            _ ->
+                resources.readRules(
+                    records.database(), order.submission().listRuleShards(), order.getRuleId()))
+        .thenApply(
+            rules -> {
+              keys.removeIf(key -> intactIdHashes.contains(key.low()));
+              Set<DocumentKey> deferredKeys = new HashSet<>();
+              rules.forEach(rule -> deferredKeys.addAll(rule.deferredTargets().keys()));
+              targets.stream().map(Target::key).filter(deferredKeys::contains).forEach(keys::add);
+              return keys;
+            });
+  }
+
+  /**
+   * Classifies the {@code targets} of one shard, and returns the held leaves that are not recorded
+   * yet.
+   */
+  CompletableFuture<List<HeldLeaf>> classifyTargets(DeferredTargets targets) {
+    Queue<HeldLeaf> newLeaves = new ConcurrentLinkedQueue<>();
+    return visitStates(
+            currentHolds.isEmpty() ? List.of() : targets.keys(),
+            state -> newLeaves.addAll(classifyState(state, targets)))
+        .thenApply(_ -> List.copyOf(newLeaves));
   }
 
   private CompletableFuture<Void> visitStates(List<DocumentKey> keys, Consumer<Document> visitor) {
@@ -140,81 +144,87 @@ final class MissingTargets {
                     .toList()));
   }
 
-  private List<DocumentKey> removeClassifiedKeys(List<DocumentKey> keys) {
-    return keys.stream().filter(key -> !missingTargetsByKey.containsKey(key)).toList();
-  }
-
-  private void classifyState(Document state) {
+  /** Returns the leaves of {@code state} to record. */
+  private List<HeldLeaf> classifyState(Document state, DeferredTargets targets) {
     if (state.covers().orderIds().contains(order.getRuleId())) {
-      return;
+      return List.of();
     }
-    long idHash = state.key().low();
-    long stateHash = hashState(state);
-    List<String> coveringNames = currentHolds.findHoldNames(state);
-    coveringHoldNames.addAll(coveringNames);
-    boolean isKnownMissing =
-        recordedStateHashes.contains(stateHash)
-            || (isRestored && hasAllRecordedHolds && coveringNames.isEmpty());
-    boolean hasNoLeaf = state.leaves().isEmpty();
-    boolean mayBeMissing =
-        isKnownMissing || hasNoLeaf || isBelowHeldLeaf(state, stateHash, coveringNames);
-    // Another order may have purged the target since its own hold ended.
-    boolean mayBePurged =
-        !isKnownMissing && hasNoLeaf && DiscardedHistory.hasPurges(state.covers());
-    List<String> names =
-        !mayBeMissing
-            ? List.of()
-            : holds.stream()
-                .filter(
-                    hold ->
-                        hold.idHashes.length == 0
-                            ? !mayBePurged
-                            : Arrays.binarySearch(hold.idHashes, idHash) >= 0)
-                .map(NamedHold::name)
-                .toList();
+    if (!state.leaves().isEmpty()) {
+      storedKeysByIdHash.put(state.key().low(), state.key());
+    }
+    List<HeldLeaf> recorded = targets.findHeldLeaves(state.key().low());
+    boolean isHeld = currentHolds.coversDocument(state);
+    boolean isMissing =
+        recorded.isEmpty()
+            ? mayBeMissingWithoutRecord(state, targets, isHeld)
+            : HeldLeaf.lacksAnyLeaf(state, recorded);
+    List<String> names = isMissing ? findHoldNames(state) : List.of();
     if (!names.isEmpty()) {
-      missingTargetsByKey.put(state.key(), new MissingTarget(stateHash, names));
-    } else if (!hasNoLeaf) {
-      foundIdHashes.add(idHash);
-      if (!coveringNames.isEmpty()) {
-        coveredStateHashes.add(stateHash);
-        if (DiscardedHistory.lacksLatestLeaf(state)) {
-          revertedStateHashes.add(stateHash);
-        }
-      }
+      missingTargetsByKey.put(
+          state.key(), new MissingTarget(names, !recorded.isEmpty() || !isHeld));
     }
-  }
-
-  /** A discarded leaf above {@code state} was not held if that restore preceded the order. */
-  private boolean isBelowHeldLeaf(Document state, long stateHash, List<String> coveringNames) {
-    HoldFindings findings = order.getRetention().findings();
-    return isRestored
-        && DiscardedHistory.lacksLatestLeaf(state)
-        && (findings == null
-            ? coveringNames.isEmpty()
-            : Collections.binarySearch(findings.revertedStateHashes(), stateHash) < 0);
+    // A first record of the restored leaves would make the target look intact.
+    return isHeld && !(isMissing && recorded.isEmpty())
+        ? HeldLeaf.listLeaves(state).stream()
+            .filter(leaf -> Collections.binarySearch(recorded, leaf) < 0)
+            .toList()
+        : List.of();
   }
 
   /**
-   * Returns the removed keys of the targets that were found under another key. After a reshard, a
-   * target has each key that its id can have. Call it after every shard's {@link
-   * #removeMissingKeys}.
+   * A restored target without a record, as below feature level 7, counts as missing, unless this is
+   * its order's first attempt and a hold covers it. A forced promotion can only lack a whole
+   * target.
    */
-  List<DocumentKey> listUnusedKeys() {
-    return missingTargetsByKey.keySet().stream()
-        .filter(key -> foundIdHashes.contains(key.low()))
+  private boolean mayBeMissingWithoutRecord(
+      Document state, DeferredTargets targets, boolean isHeld) {
+    if (targets.missingIdHashes().contains(state.key().low())) {
+      return true;
+    }
+    boolean lacksLeaf = DiscardedHistory.lacksUnpurgedLeaf(state);
+    return isRestored
+        ? lacksLeaf || !isHeld || targets.outlastsRelease() || order.retainsTargets()
+        : lacksLeaf && state.leaves().isEmpty() && !order.getRetention().holdNames().isEmpty();
+  }
+
+  /** Returns the holds that cover {@code state}, or that may cover a missing leaf of it. */
+  private List<String> findHoldNames(Document state) {
+    return Stream.concat(
+            relatedHolds.stream()
+                .filter(
+                    related ->
+                        related.idHashes.length > 0
+                            ? Arrays.binarySearch(related.idHashes, state.key().low()) >= 0
+                            : currentHolds.mayIncludePartitionOf(related.hold, state))
+                .map(related -> related.hold.name()),
+            currentHolds.findHoldNames(state).stream())
+        .distinct()
         .toList();
   }
 
+  /** Call it after {@link #classifyTargets} of the shard of {@code key}. */
+  boolean isMissing(DocumentKey key) {
+    return missingTargetsByKey.containsKey(key);
+  }
+
   /**
-   * Returns the names of the holds of each missing target. Call it like {@link #listUnusedKeys}.
+   * Returns the missing keys of the targets that are stored under another key. After a reshard, a
+   * target has each key that its id can have. Call it after every shard's {@link #classifyTargets}.
    */
+  List<DocumentKey> listUnusedKeys() {
+    return missingTargetsByKey.keySet().stream().filter(this::isUnusedKey).toList();
+  }
+
+  private boolean isUnusedKey(DocumentKey key) {
+    return !storedKeysByIdHash.getOrDefault(key.low(), key).equals(key);
+  }
+
+  /** Returns the holds of each missing target. Call it like {@link #listUnusedKeys}. */
   Map<DocumentKey, List<String>> collectHoldNames() {
-    Set<Long> countedIdHashes = new HashSet<>(foundIdHashes);
     Map<DocumentKey, List<String>> holdNamesByKey = new TreeMap<>();
     missingTargetsByKey.forEach(
         (key, target) -> {
-          if (countedIdHashes.add(key.low())) {
+          if (!isUnusedKey(key)) {
             holdNamesByKey.put(key, target.holdNames);
           }
         });
@@ -222,20 +232,14 @@ final class MissingTargets {
   }
 
   /**
-   * Returns the recorded holds that cover no target, although other holds cover them all. Any of
-   * those targets may lack a held revision. It returns none once a target was missing, because the
-   * record may then name holds that never covered one. Call it like {@link #listUnusedKeys}.
+   * Returns the keys for {@link DeferredTargets#createMissing}. Call it like {@link
+   * #listUnusedKeys}.
    */
-  List<String> listUnmatchedHoldNames() {
-    return isRestored
-            && hasAllRecordedHolds
-            && recordedStateHashes.isEmpty()
-            && !coveredStateHashes.isEmpty()
-            && collectHoldNames().isEmpty()
-        ? order.getRetention().holdNames().stream()
-            .filter(name -> !coveringHoldNames.contains(name))
-            .toList()
-        : List.of();
+  List<DocumentKey> listKeysToMark() {
+    return missingTargetsByKey.entrySet().stream()
+        .filter(entry -> entry.getValue().lacksLeaf && !isUnusedKey(entry.getKey()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /**
@@ -244,22 +248,12 @@ final class MissingTargets {
    * @param isUnrelated tests whether the hold of a name retains no target
    */
   HoldFindings createFindings(Predicate<String> isUnrelated) {
-    List<Long> stateHashes = new ArrayList<>();
-    missingTargetsByKey.forEach(
-        (key, target) -> {
-          if (!foundIdHashes.contains(key.low())) {
-            stateHashes.add(target.stateHash);
-          }
-        });
-    if (!listUnmatchedHoldNames().isEmpty()) {
-      stateHashes.addAll(coveredStateHashes);
-    }
     return new HoldFindings(
         currentHolds.listHolds().stream()
             .filter(hold -> hold.scope().idHashes().isEmpty() && isUnrelated.test(hold.name()))
             .map(this::hashHold)
             .toList(),
-        stateHashes,
-        List.copyOf(revertedStateHashes));
+        List.of(),
+        List.of());
   }
 }

@@ -78,9 +78,12 @@ public final class ReshardedOrders {
                     : convertSavedOrder(order.get()));
   }
 
-  /** Unlike a restore, a reshard returns no match of a saved {@code leaves_only} order. */
+  /**
+   * Unlike a restore, a reshard returns no match of a saved {@code leaves_only} order, and loses no
+   * retained target.
+   */
   private CompletableFuture<Void> convertSavedOrder(OrderRecord order) {
-    return order.submission().isLeavesOnly()
+    return (order.submission().isLeavesOnly() || order.retainsTargets())
             && order.phase() instanceof OrderRecord.Saved saved
             && source.computeDatabaseInstance().equals(saved.databaseInstance())
         ? replaceBody(

@@ -33,9 +33,10 @@ record RetentionJob(
 
   /**
    * Waits until one of {@code names} no longer has the hold that it has in {@code holds}, or until
-   * another hold is placed, which the receipt may have to name.
+   * another hold is placed, which the receipt may have to name, or the feature level is raised,
+   * which may let the order record its held leaves.
    */
-  record AwaitRelease(HoldSet holds, List<String> names) implements Effect {
+  record AwaitRelease(HoldSet holds, int featureLevel, List<String> names) implements Effect {
     /** Returns whether another order retains a target although its holds are unknown or ended. */
     boolean awaitsOtherOrder() {
       return names.isEmpty() || names.stream().anyMatch(name -> holds.findHold(name) == null);
@@ -46,8 +47,8 @@ record RetentionJob(
 
   sealed interface Event {}
 
-  /** {@code holds} are those from before the purges. */
-  record Purged(OrderRecord order, HoldSet holds) implements Event {}
+  /** {@code holds} and {@code featureLevel} are those from before the purges. */
+  record Purged(OrderRecord order, HoldSet holds, int featureLevel) implements Event {}
 
   record HoldsChanged() implements Event {}
 
@@ -69,7 +70,8 @@ record RetentionJob(
           new Step<>(
               purged.order,
               purged.order.retainsTargets()
-                  ? new AwaitRelease(purged.holds, purged.order.getRetention().holdNames())
+                  ? new AwaitRelease(
+                      purged.holds, purged.featureLevel, purged.order.getRetention().holdNames())
                   : new CloseRetention());
       case HoldsChanged _ -> step(order, null);
       case Closed _ -> new Step<>(order, null);
@@ -108,12 +110,19 @@ record RetentionJob(
                     .getMetadata()
                     .readFromQuorum(records.getCurrentDatabase())
                     .thenApplyAsync(_ -> getCheckedHolds(order), resources.loop())
-                    .thenCompose(
-                        holds ->
-                            new TargetPurger(resources, records, order)
-                                .purgeDeferredTargets()
-                                .thenCompose(retention -> saveRetention(order, retention))
-                                .thenApply(updated -> new Purged(updated, holds))));
+                    .thenCompose(holds -> purgeTargets(order, holds, getFeatureLevel())));
+  }
+
+  private CompletableFuture<Event> purgeTargets(
+      OrderRecord order, HoldSet holds, int featureLevel) {
+    return new TargetPurger(resources, records, order)
+        .purgeDeferredTargets()
+        .thenCompose(retention -> saveRetention(order, retention))
+        .thenApply(updated -> new Purged(updated, holds, featureLevel));
+  }
+
+  private int getFeatureLevel() {
+    return records.queries().getMetadata().getCurrent().getFeatureLevel();
   }
 
   /**
@@ -166,7 +175,10 @@ record RetentionJob(
     boolean hasPlacement =
         current.getVersion() != release.holds.getVersion()
             && !current.listHolds().stream().allMatch(release.holds::containsHold);
-    if (hasRelease || hasPlacement || (acceptedHandover && !acceptsHandover)) {
+    if (hasRelease
+        || hasPlacement
+        || getFeatureLevel() != release.featureLevel
+        || (acceptedHandover && !acceptsHandover)) {
       event.complete(new HoldsChanged());
       return;
     }
@@ -174,7 +186,11 @@ record RetentionJob(
         .loop()
         .schedule(
             POLL_PERIOD_NANOS,
-            () -> pollHolds(new AwaitRelease(current, release.names), acceptsHandover, event));
+            () ->
+                pollHolds(
+                    new AwaitRelease(current, release.featureLevel, release.names),
+                    acceptsHandover,
+                    event));
   }
 
   @Override

@@ -61,6 +61,11 @@ record Target(
     return new Target(document.key(), sizeBytes > MAX_SMALL_BYTES ? sizeBytes : null, null);
   }
 
+  /** Returns whether the order found the document, and purges all of its epochs. */
+  boolean wasStored() {
+    return routingBits == null && epoch == null;
+  }
+
   Target withRoutingBits(byte[] hashKey, String id) {
     DocumentKey finestKey = Routing.computeKey(hashKey, ROUTING_SHARD_COUNT, id.getBytes(UTF_8));
     return new Target(key, largeSizeBytes, epoch, finestKey.getShardIndex(ROUTING_SHARD_COUNT));

@@ -7,6 +7,8 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.FeatureLevels;
+import io.purgedb.model.HeldLeaf;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -80,13 +83,39 @@ record TargetPurger(
    */
   CompletableFuture<Boolean> purgeOrDeferTargets(
       List<Target> targets, Map<DocumentKey, String> feedIdsByKey) {
-    return purgeTargets(targets, feedIdsByKey)
+    return createMissingTargets()
+        .selectKeysToDefer(targets)
         .thenCompose(
-            held ->
+            missingKeys ->
+                purgeTargets(
+                        targets.stream().filter(each -> !missingKeys.contains(each.key())).toList(),
+                        feedIdsByKey)
+                    .thenCompose(held -> deferTargets(missingKeys, held)));
+  }
+
+  private CompletableFuture<Boolean> deferTargets(
+      Set<DocumentKey> missingKeys, List<HeldTarget> held) {
+    // A copy of release 0.6.0 admits the next purge of a target that another order retains.
+    Stream<DocumentKey> unprotectedKeys =
+        hasLevel7()
+            ? Stream.empty()
+            : held.stream().filter(target -> target.retainingId != null).map(HeldTarget::key);
+    return deferKeys(unprotectedKeys, DeferredTargets::createMissing)
+        .thenCompose(
+            _ ->
                 deferKeys(
-                        held.stream().map(HeldTarget::key),
-                        keys -> DeferredTargets.fromKeys(keys.stream()))
-                    .thenApply(_ -> !held.isEmpty()));
+                    Stream.concat(
+                        missingKeys.stream().sorted(), held.stream().map(HeldTarget::key)),
+                    keys -> DeferredTargets.fromKeys(keys.stream())))
+        .thenApply(_ -> !missingKeys.isEmpty() || !held.isEmpty());
+  }
+
+  private MissingTargets createMissingTargets() {
+    return new MissingTargets(resources, records, order, records.isRestoredFrom(databaseInstance));
+  }
+
+  private boolean hasLevel7() {
+    return records.queries().getMetadata().getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_7);
   }
 
   /**
@@ -96,8 +125,7 @@ record TargetPurger(
    */
   CompletableFuture<OrderRecord.Retention> purgeDeferredTargets() {
     StepLimiter limiter = new StepLimiter(resources.loop(), MAX_CONCURRENT_SHARD_COUNT);
-    MissingTargets missing =
-        new MissingTargets(resources, records, order, records.isRestoredFrom(databaseInstance));
+    MissingTargets missing = createMissingTargets();
     return Futures.concatenateAll(
             order.submission().listRuleShards().stream()
                 .map(index -> limiter.submitStep(() -> purgeDeferredTargets(index, missing)))
@@ -105,7 +133,10 @@ record TargetPurger(
         .thenCompose(
             refused ->
                 purgeKeys(missing.listUnusedKeys())
-                    .thenCompose(_ -> markMissingTargets(missing))
+                    .thenCompose(
+                        _ ->
+                            deferKeys(
+                                missing.listKeysToMark().stream(), DeferredTargets::createMissing))
                     .thenApply(
                         _ -> {
                           List<HeldTarget> held = new ArrayList<>(refused);
@@ -122,12 +153,7 @@ record TargetPurger(
 
   private OrderRecord.Retention createRetention(List<HeldTarget> held, MissingTargets missing) {
     List<String> names =
-        Stream.concat(
-                held.stream().flatMap(target -> target.holdNames.stream()),
-                missing.listUnmatchedHoldNames().stream())
-            .distinct()
-            .sorted()
-            .toList();
+        held.stream().flatMap(target -> target.holdNames.stream()).distinct().sorted().toList();
     ClusterMetadata state = records.queries().getMetadata().getCurrent();
     HoldSet holds = state.getCurrentState(records.database()).getHolds();
     boolean hasOnlyHashedHolds =
@@ -138,7 +164,7 @@ record TargetPurger(
         held.stream()
             .allMatch(target -> target.holdNames.size() < LegalHold.MAX_REPORTED_NAME_COUNT);
     return new OrderRecord.Retention(
-        held.size(),
+        held.stream().map(target -> target.key.low()).distinct().count(),
         names,
         null,
         hasOnlyHashedHolds ? true : null,
@@ -148,31 +174,50 @@ record TargetPurger(
   private CompletableFuture<List<HeldTarget>> purgeDeferredTargets(
       int shardIndex, MissingTargets missing) {
     ShardId shard = new ShardId(records.database().id(), shardIndex);
+    return readDeferredTargets(shard, order.getRuleId())
+        .thenCompose(
+            deferred ->
+                missing
+                    .classifyTargets(deferred)
+                    .thenCompose(leaves -> saveHeldLeaves(shard, deferred, leaves))
+                    .thenCompose(
+                        _ ->
+                            purgeKeys(
+                                deferred.keys().stream()
+                                    .filter(key -> !missing.isMissing(key))
+                                    .toList())))
+        .thenCompose(held -> resolveRetainingOrders(shard, held));
+  }
+
+  private CompletableFuture<DeferredTargets> readDeferredTargets(ShardId shard, RuleId ruleId) {
     return resources
         .rules()
-        .readRules(shard, List.of(order.getRuleId()))
+        .readRules(shard, List.of(ruleId))
         .thenApply(
             rules ->
                 rules.stream()
                     .reduce(Rule::mergeRule)
                     .map(Rule::deferredTargets)
                     .orElse(DeferredTargets.NONE)
-                    .selectShard(shardIndex, records.database().getShardCount()))
-        .thenCompose(
-            deferred ->
-                (deferred.isEmpty() || deferred.outlastsRelease()
-                        ? CompletableFuture.<Void>completedFuture(null)
-                        : saveDeferredTargets(shard, new DeferredTargets(deferred.keys(), true)))
-                    .thenCompose(_ -> missing.removeMissingKeys(deferred.keys()))
-                    .thenCompose(this::purgeKeys)
-                    .thenCompose(this::resolveRetainingOrders));
+                    .selectShard(shard.index(), records.database().getShardCount()));
+  }
+
+  /** Also makes the {@code deferred} targets refuse writes until their purge. */
+  private CompletableFuture<Void> saveHeldLeaves(
+      ShardId shard, DeferredTargets deferred, List<HeldLeaf> newLeaves) {
+    List<HeldLeaf> leaves = hasLevel7() ? newLeaves : List.of();
+    return deferred.isEmpty() || (deferred.outlastsRelease() && leaves.isEmpty())
+        ? completedFuture(null)
+        : saveDeferredTargets(
+            shard, new DeferredTargets(deferred.keys(), true).withHeldLeaves(leaves.stream()));
   }
 
   /**
-   * Gives each target that another order retains the holds of that order. Its purge is repeated
-   * after the read of those, because they may follow the other order's purge.
+   * Gives each target that another order retains the leaves and holds of that order. Its purge is
+   * repeated after the read of those, because they may follow the other order's purge.
    */
-  private CompletableFuture<List<HeldTarget>> resolveRetainingOrders(List<HeldTarget> held) {
+  private CompletableFuture<List<HeldTarget>> resolveRetainingOrders(
+      ShardId shard, List<HeldTarget> held) {
     Map<RuleId, List<DocumentKey>> keysByOrderId = new TreeMap<>();
     List<HeldTarget> resolved = new ArrayList<>();
     for (HeldTarget target : held) {
@@ -184,7 +229,10 @@ record TargetPurger(
     }
     return Futures.runInSequence(
             List.copyOf(keysByOrderId.entrySet()),
-            entry -> repeatPurges(entry.getKey(), entry.getValue()).thenAccept(resolved::addAll))
+            entry ->
+                copyHeldLeaves(shard, entry.getKey(), entry.getValue())
+                    .thenCompose(_ -> repeatPurges(entry.getKey(), entry.getValue()))
+                    .thenAccept(resolved::addAll))
         .thenApply(_ -> resolved);
   }
 
@@ -207,8 +255,15 @@ record TargetPurger(
                                 .toList()));
   }
 
-  private CompletableFuture<Void> markMissingTargets(MissingTargets missing) {
-    return deferKeys(missing.collectHoldNames().keySet().stream(), DeferredTargets::createMissing);
+  private CompletableFuture<Void> copyHeldLeaves(
+      ShardId shard, RuleId retainingId, List<DocumentKey> keys) {
+    return readDeferredTargets(shard, retainingId)
+        .thenCompose(
+            targets ->
+                saveHeldLeaves(
+                    shard,
+                    new DeferredTargets(keys, true),
+                    targets.withKeys(keys.stream()).heldLeaves()));
   }
 
   private CompletableFuture<Void> saveDeferredTargets(ShardId shard, DeferredTargets targets) {

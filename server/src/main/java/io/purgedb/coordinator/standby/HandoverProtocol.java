@@ -58,7 +58,8 @@ final class HandoverProtocol {
 
   /** Stores the rules without their selectors, and returns the ids of those that lack one. */
   static final PeerMethod<RuleBatch, List<RuleId>> STORE_PHASES =
-      new PeerMethod<>(18, RuleBatch.CODEC, Codec.createForList(RuleId::writeId, RuleId::readId));
+      new PeerMethod<>(
+          18, RuleBatch.PEER_CODEC, Codec.createForList(RuleId::writeId, RuleId::readId));
 
   /** Takes one state. */
   static final PeerMethod<StateBatch, PeerProtocol.MissingChunks> FIND_MISSING_CHUNKS =
@@ -73,7 +74,7 @@ final class HandoverProtocol {
   static final PeerMethod<RuleBatch, List<DocumentKey>> FIND_MATCHES =
       new PeerMethod<>(
           27,
-          RuleBatch.CODEC,
+          RuleBatch.PEER_CODEC,
           Codec.createForList(DocumentCodec::writeKey, DocumentCodec::readKey));
 
   static final PeerMethod<RepetitionRequest, LinkedOrders.Repetition> REPEAT_RULE =
@@ -118,7 +119,7 @@ final class HandoverProtocol {
 
   private static void writeBatch(ByteBuf buffer, StateBatch batch) {
     StateScan.DOCUMENTS.writer().accept(buffer, batch.states());
-    RuleBatch.CODEC.writer().accept(buffer, batch.unsentRules());
+    RuleBatch.PEER_CODEC.writer().accept(buffer, batch.unsentRules());
     Encoding.writeList(buffer, batch.holdNames(), Encoding::writeString);
     Encoding.writeList(buffer, batch.resolution().keepIds(), Encoding::writeString);
     buffer.writeBoolean(batch.resolution().dropsOthers());
@@ -127,7 +128,7 @@ final class HandoverProtocol {
   private static StateBatch readBatch(ByteBuf buffer) {
     return new StateBatch(
         StateScan.DOCUMENTS.reader().apply(buffer),
-        RuleBatch.CODEC.reader().apply(buffer),
+        RuleBatch.PEER_CODEC.reader().apply(buffer),
         Set.copyOf(Encoding.readList(buffer, Encoding::readString)),
         new Resolution(
             Set.copyOf(Encoding.readList(buffer, Encoding::readString)), buffer.readBoolean()));

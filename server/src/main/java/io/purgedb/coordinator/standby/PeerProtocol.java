@@ -111,7 +111,7 @@ final class PeerProtocol {
       new PeerMethod<>(4, StateScan.DOCUMENTS, Codec.BOOLEAN);
 
   static final PeerMethod<RuleBatch, Boolean> STORE_RULES =
-      new PeerMethod<>(5, RuleBatch.CODEC, Codec.BOOLEAN);
+      new PeerMethod<>(5, RuleBatch.PEER_CODEC, Codec.BOOLEAN);
 
   static final PeerMethod<Checkpoint, Boolean> STORE_CHECKPOINT =
       PeerMethod.createForJson(6, Checkpoint.class, Boolean.class);

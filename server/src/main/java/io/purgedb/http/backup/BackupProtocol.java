@@ -39,10 +39,20 @@ public final class BackupProtocol {
       Map<String, String> properties) {
     private static final String NUMBER_PROPERTY = "_backup_number";
     private static final String LEAF_MARKERS_PROPERTY = "_leaf_markers";
+    private static final String HELD_LEAVES_PROPERTY = "_held_leaves";
 
     /** Returns whether every node can scan {@link StateScan.Scope#LEAF_MARKERS}. */
     public boolean supportsLeafMarkers() {
       return properties.containsKey(LEAF_MARKERS_PROPERTY);
+    }
+
+    /** Returns whether rules may have {@link io.purgedb.model.HeldLeaf held leaves}. */
+    public boolean supportsHeldLeaves() {
+      return properties.containsKey(HELD_LEAVES_PROPERTY);
+    }
+
+    Header withHeldLeafSupport(boolean isSupported) {
+      return isSupported ? withProperty(HELD_LEAVES_PROPERTY, "true") : this;
     }
 
     Header withLeafMarkerSupport() {

@@ -202,13 +202,14 @@ public final class BackupRoutes {
 
               BackupProtocol.Header header =
                   new BackupProtocol.Header(
-                      database.id(),
-                      database.name(),
-                      time,
-                      database.hashKey(),
-                      database.getShardCount(),
-                      database.revsLimit(),
-                      PropertyTransfer.selectBackupProperties(state, database));
+                          database.id(),
+                          database.name(),
+                          time,
+                          database.hashKey(),
+                          database.getShardCount(),
+                          database.revsLimit(),
+                          PropertyTransfer.selectBackupProperties(state, database))
+                      .withHeldLeafSupport(state.hasFeatureLevel(FeatureLevels.LEVEL_7));
               return createResponse(BackupProtocol.HEADER, header.withLeafMarkerSupport());
             });
   }

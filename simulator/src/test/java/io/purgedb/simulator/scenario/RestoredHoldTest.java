@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DatabaseProperty;
+import io.purgedb.cluster.FeatureLevelCommands;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.LegalHoldService;
@@ -14,20 +15,23 @@ import io.purgedb.coordinator.erasure.RestoredOrders;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
+import io.purgedb.model.FeatureLevels;
+import io.purgedb.model.HeldLeaf;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.SimulatedNode;
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RestoredHoldTest extends RestoreTestBase {
@@ -301,12 +305,7 @@ final class RestoredHoldTest extends RestoreTestBase {
     startCluster(1);
     DatabaseInfo database = cluster.getDatabase();
     ShardId shard = database.getShard(database.computeKey("a".getBytes(UTF_8)));
-    String missingId =
-        IntStream.range(0, 100)
-            .mapToObj(index -> "missing" + index)
-            .filter(id -> database.getShard(database.computeKey(id.getBytes(UTF_8))).equals(shard))
-            .findFirst()
-            .orElseThrow();
+    String missingId = findIdInShard(shard.index());
     Revision root = saveDocument("a", null, MATCH);
     RestoreFixture.Backup oldest = restores.takeBackup();
     saveDocument("a", root, "{}");
@@ -351,9 +350,11 @@ final class RestoredHoldTest extends RestoreTestBase {
     assertThat(readRevisions("a")).isEmpty();
   }
 
-  @Test
-  void expectedFailureSelectorHoldRetainsARevertedTargetOfAnotherHold() {
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.LEVEL_6, FeatureLevels.LEVEL_7})
+  void selectorHoldRetainsARevertedTargetOfAnotherHold(int featureLevel) {
     startCluster(1);
+    setFeatureLevel(featureLevel);
     Revision root = saveDocument("a", null, "{}");
     saveDocument("b", null, MATCH);
     RestoreFixture.Backup earlier = restores.takeBackup();
@@ -367,8 +368,103 @@ final class RestoredHoldTest extends RestoreTestBase {
     releaseHold("ids");
     restores.restoreBackup(later);
 
-    List<Revision> revisions = readRevisions("a");
-    KnownBugs.expectFailure("D382", () -> assertThat(revisions).containsExactly(held));
+    assertThat(readRevisions("a")).containsExactly(held);
+  }
+
+  @Test
+  void raiseOfTheFeatureLevelRecordsTheHeldLeaves() {
+    startCluster(1);
+    setFeatureLevel(FeatureLevels.LEVEL_6);
+    saveDocument("a", null, MATCH);
+    placeHold("case", false);
+    fixture.waitForState(saveIdOrder("a"), Receipt.State.HELD);
+    assertThat(listHeldLeaves()).isEmpty();
+
+    setFeatureLevel(FeatureLevels.LEVEL_7);
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(listHeldLeaves()).hasSize(1);
+  }
+
+  @Test
+  void restoreAtFeatureLevel6StoresNoHeldLeaf() {
+    startCluster(1);
+    saveDocument("a", null, MATCH);
+    placeHold("case", false);
+    String orderId = saveIdOrder("a");
+    fixture.waitForState(orderId, Receipt.State.HELD);
+    RestoreFixture.Backup backup = restores.takeBackup();
+    setFeatureLevel(FeatureLevels.LEVEL_6);
+
+    restoreInNewDatabase(backup, backup);
+
+    assertThat(listHeldLeaves()).isEmpty();
+    releaseHold("case");
+    fixture.waitForState(orderId, Receipt.State.ERASED);
+    assertThat(readRevisions("a")).isEmpty();
+  }
+
+  /** The first backup lacks the target, or has an earlier revision if the order had deferred it. */
+  @ParameterizedTest
+  @EnumSource(names = {"BEFORE_APPLY", "AFTER_APPLY"})
+  void orderThatRepeatsItsPurgesRetainsAMissingTarget(OrderSteps.Step step) {
+    startCluster(1);
+    String id = findIdInShard(0);
+    Revision root = step == OrderSteps.Step.AFTER_APPLY ? saveDocument(id, null, "{}") : null;
+    saveDocument("unheld", null, "{}");
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    Revision held = saveDocument(id, root, MATCH);
+    placeHold("case", true);
+    List<CompletableFuture<Void>> resumptions =
+        cluster.nodes.stream().map(node -> fixture.steps.holdStep(node.id, step)).toList();
+    ErasureService.Scope scope = new ErasureService.IdScope(List.of(id, "unheld"));
+    String orderId =
+        fixture
+            .callAnyNode(
+                node ->
+                    fixture
+                        .getErasures(node)
+                        .submitOrder(cluster.getDatabase(), scope, "case 18", "admin"))
+            .id();
+    scheduler.runUntil(
+        () -> resumptions.stream().anyMatch(each -> each.getNumberOfDependents() > 0));
+    RestoreFixture.Backup later = restores.takeBackup();
+    resumptions.forEach(resumption -> resumption.complete(null));
+    fixture.waitForState(orderId, Receipt.State.HELD);
+
+    restoreInNewDatabase(earlier, later);
+
+    assertThat(fixture.waitForState(orderId, Receipt.State.HELD).retainedCount()).isEqualTo(1);
+    assertThat(readRevisions("unheld")).isEmpty();
+    restores.restoreBackup(later);
+    assertThat(readRevisions(id)).containsExactly(held);
+    releaseHold("case");
+    fixture.waitForState(orderId, Receipt.State.ERASED);
+    assertThat(readRevisions(id)).isEmpty();
+  }
+
+  private String findIdInShard(int shardIndex) {
+    DatabaseInfo database = cluster.getDatabase();
+    return IntStream.range(0, 100)
+        .mapToObj(index -> "missing" + index)
+        .filter(
+            id -> database.getShard(database.computeKey(id.getBytes(UTF_8))).index() == shardIndex)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<HeldLeaf> listHeldLeaves() {
+    return restores.takeBackup().rules().stream()
+        .flatMap(batch -> batch.rules().stream())
+        .flatMap(rule -> rule.deferredTargets().heldLeaves().stream())
+        .toList();
+  }
+
+  private void setFeatureLevel(int level) {
+    cluster
+        .metadata
+        .submit(FeatureLevelCommands.createLevelChange(cluster.metadata.getCurrent(), level))
+        .join();
   }
 
   @ParameterizedTest

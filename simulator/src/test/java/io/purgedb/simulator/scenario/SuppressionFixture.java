@@ -45,6 +45,7 @@ final class SuppressionFixture {
   /** The node that gets no requests, or null. */
   SimulatedNode excludedNode;
 
+  final OrderSteps steps = new OrderSteps();
   private final ErasedContentDoesNotReturn checker = new ErasedContentDoesNotReturn();
   private final IdentityHashMap<QueryService, ErasureService> erasureServices =
       new IdentityHashMap<>();
@@ -205,6 +206,8 @@ final class SuppressionFixture {
             new ErasureService(
                 node.getWorkers().stream().map(Worker::getErasureWorker).toList(),
                 node.getDocuments(),
-                queries));
+                queries,
+                store -> steps.wrapStore(node.id, store),
+                preparer -> preparer));
   }
 }
