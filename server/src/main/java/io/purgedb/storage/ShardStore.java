@@ -98,6 +98,13 @@ public interface ShardStore {
    */
   CompletableFuture<Document> load(DocumentKey key, boolean needsFullHistory);
 
+  /**
+   * As {@link #load} for each of {@code keys}, but reads and decodes the usual records on another
+   * thread, with few system calls. Each state was current at some time after the call. The caller
+   * bounds the total size.
+   */
+  CompletableFuture<List<Document>> loadAll(List<DocumentKey> keys, boolean needsFullHistory);
+
   /** Returns an upper bound of the uncompressed records of {@code key}, or 0. Memory only. */
   long getRecordSizeBytes(DocumentKey key);
 

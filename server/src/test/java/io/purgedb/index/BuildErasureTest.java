@@ -27,6 +27,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BuildErasureTest {
   private static final long INDEX_ID = 9;
   private static final String MARKER = "7351982467";
+
+  /**
+   * An index that loads and analyzes its backlog on other threads needs two offloaded tasks for
+   * eight batches, so it lags as long with these as a view does with 600.
+   */
+  private static final int OFFLOADED_DOCUMENT_COUNT = 2400;
+
   private static final String COUNT_FUNCTION =
       "function (keys, values, rereduce) { return rereduce ? sum(values) : values.length; }";
 
@@ -34,6 +41,7 @@ class BuildErasureTest {
   void queuedQueryOfALaggingViewOmitsNoLiveDocument() {
     checkQueuedQueries(
         createView(COUNT_FUNCTION),
+        600,
         400,
         fixture -> fixture.startViewScan(INDEX_ID, 0).thenApply(ViewPage::totalRowCount));
   }
@@ -42,6 +50,7 @@ class BuildErasureTest {
   void queuedQueryOfALaggingTextIndexOmitsNoLiveDocument() {
     checkQueuedQueries(
         IndexFixture.DEFINITION,
+        OFFLOADED_DOCUMENT_COUNT,
         2000,
         fixture ->
             fixture
@@ -53,6 +62,7 @@ class BuildErasureTest {
   void queuedQueryOfALaggingJsonIndexOmitsNoLiveDocument() {
     checkQueuedQueries(
         new IndexDefinition(INDEX_ID, "_design/a", "a", IndexDefinition.Type.JSON, List.of("text")),
+        OFFLOADED_DOCUMENT_COUNT,
         2000,
         fixture ->
             fixture
@@ -65,11 +75,13 @@ class BuildErasureTest {
   /** Updates live documents with an earlier purge, while queries wait for their turn to read. */
   private static void checkQueuedQueries(
       IndexDefinition index,
+      int documentCount,
       int queryCount,
       Function<IndexFixture, CompletableFuture<Long>> startCount) {
     IndexFixture fixture = new IndexFixture(1, IndexFixture.createConfig(40, 0, 1000));
     fixture.setDefinitions(List.of(index));
-    List<String> ids = IntStream.range(0, 600).mapToObj(number -> "visit" + number).toList();
+    List<String> ids =
+        IntStream.range(0, documentCount).mapToObj(number -> "visit" + number).toList();
     ids.forEach(fixture::purge);
     ids.forEach(id -> fixture.write(id, "first"));
     fixture.scheduler.runFor(IndexFixture.ERASURE_DEADLINE);

@@ -19,6 +19,11 @@ public interface Analyzer {
     return CompletableFuture.completedFuture(documents);
   }
 
+  /** Returns false if {@link #mapDocuments} always returns its argument. */
+  default boolean mapsDocuments() {
+    return false;
+  }
+
   /** Discards what {@link #mapDocuments} has recorded for the keys that match {@code isRemoved}. */
   default void discardRemovedKeys(Predicate<DocumentKey> isRemoved) {}
 

@@ -4,6 +4,7 @@ import io.purgedb.index.segment.IndexConsumer;
 import io.purgedb.index.segment.IndexConsumer.Batch;
 import io.purgedb.index.segment.IndexConsumer.Position;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.runtime.Futures;
 import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -55,14 +56,7 @@ final class BatchReader {
    * @param maxColdLoadCount the limit for documents that are not cached, whose size is unknown
    */
   CompletableFuture<Batch> readBatch(Position start, int maxColdLoadCount) {
-    scannedSequence = start.updateSequence();
-    while (!isComplete && getRemainingCount() > 0) {
-      isComplete = scanGroup(getRemainingCount());
-    }
-    Position position =
-        isComplete
-            ? new Position(copy.getUpdateSequence(), copy.getPurgeLog().getSequence())
-            : new Position(scannedSequence, start.purgeSequence());
+    Position scanned = scanChanges(start);
     long cachedBytes = 0;
     while (loads.size() < reindexedOrdinals.size()
         && cachedBytes < MAX_BATCH_BYTES
@@ -78,16 +72,45 @@ final class BatchReader {
         coldCount++;
       }
     }
-    if (loads.size() < reindexedOrdinals.size()) {
-      // Removals beyond the new position are applied early; their second scan finds nothing to do.
-      isComplete = false;
-      position = new Position(reindexedSequences.getLong(loads.size() - 1), start.purgeSequence());
-      reindexedOrdinals.size(loads.size());
-    }
-    Position end = position;
+    Position end = limitBatch(loads.size(), start, scanned);
     return coldCount == 0
-        ? CompletableFuture.completedFuture(createBatch(end))
-        : Futures.awaitAll(loads).thenApply(ignored -> createBatch(end));
+        ? CompletableFuture.completedFuture(createBatch(end, listLoadedDocuments()))
+        : Futures.awaitAll(loads).thenApply(_ -> createBatch(end, listLoadedDocuments()));
+  }
+
+  /** As {@link #readBatch}, but reads and decodes the records on another thread. */
+  CompletableFuture<Batch> readBatchOffLoop(Position start) {
+    Position scanned = scanChanges(start);
+    List<DocumentKey> keys = new ArrayList<>(reindexedOrdinals.size());
+    for (long sizeBytes = 0;
+        keys.size() < reindexedOrdinals.size() && sizeBytes < MAX_BATCH_BYTES; ) {
+      keys.add(copy.getKey(reindexedOrdinals.getInt(keys.size())));
+      sizeBytes += copy.getRecordSizeBytes(keys.getLast());
+    }
+    Position end = limitBatch(keys.size(), start, scanned);
+    return copy.loadAll(keys, false).thenApply(documents -> createBatch(end, documents));
+  }
+
+  /** Returns the position after the changes that it has classified. */
+  private Position scanChanges(Position start) {
+    scannedSequence = start.updateSequence();
+    while (!isComplete && getRemainingCount() > 0) {
+      isComplete = scanGroup(getRemainingCount());
+    }
+    return isComplete
+        ? new Position(copy.getUpdateSequence(), copy.getPurgeLog().getSequence())
+        : new Position(scannedSequence, start.purgeSequence());
+  }
+
+  /** Retains the first {@code documentCount} documents, and returns the position after them. */
+  private Position limitBatch(int documentCount, Position start, Position scanned) {
+    if (documentCount == reindexedOrdinals.size()) {
+      return scanned;
+    }
+    // Removals beyond the new position are applied early; their second scan finds nothing to do.
+    isComplete = false;
+    reindexedOrdinals.size(documentCount);
+    return new Position(reindexedSequences.getLong(documentCount - 1), start.purgeSequence());
   }
 
   private int getRemainingCount() {
@@ -126,14 +149,24 @@ final class BatchReader {
     return isLast;
   }
 
-  private Batch createBatch(Position position) {
+  private List<Document> listLoadedDocuments() {
     List<Document> documents = new ArrayList<>(loads.size());
+    loads.forEach(load -> documents.add(load.join()));
+    return documents;
+  }
+
+  private Batch createBatch(Position position, List<Document> documents) {
     long sizeBytes = 0;
-    for (CompletableFuture<Document> load : loads) {
-      documents.add(load.join());
-      sizeBytes += documents.getLast().getContentSizeBytes();
+    for (Document document : documents) {
+      sizeBytes += document.getContentSizeBytes();
     }
     return new Batch(
-        removedOrdinals, reindexedOrdinals, reindexedSequences, documents, sizeBytes, position);
+        removedOrdinals,
+        reindexedOrdinals,
+        reindexedSequences,
+        documents,
+        sizeBytes,
+        position,
+        null);
   }
 }

@@ -40,6 +40,15 @@ public final class IndexFeeder {
   private static final int MAX_COLD_LOAD_COUNT = 32;
   private static final int MAX_LOADED_BYTES = 16 << 20;
   private static final int MAX_CONSECUTIVE_BATCH_COUNT = 512;
+
+  /**
+   * A batch that other threads load and analyze has this many slices of an ordinary batch's size.
+   */
+  private static final int OFFLOADED_SLICE_COUNT = 8;
+
+  /** A smaller backlog is not worth the two thread handoffs, for which a query may wait. */
+  private static final int MIN_OFFLOADED_BACKLOG_SLICE_COUNT = 2 * OFFLOADED_SLICE_COUNT;
+
   private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long STALL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -185,7 +194,8 @@ public final class IndexFeeder {
     PurgeScan scan = PurgeScan.scanChanges(copy, consumer, sequence);
     lacksLiveDocuments |= scan.includesLive();
     return consumer
-        .applyBatch(new Batch(scan.ordinals(), IntList.of(), LongList.of(), List.of(), 0, position))
+        .applyBatch(
+            new Batch(scan.ordinals(), IntList.of(), LongList.of(), List.of(), 0, position, null))
         .thenCompose(
             _ ->
                 scan.isComplete()
@@ -371,18 +381,42 @@ public final class IndexFeeder {
     if (consumer.isStalled() || resources.loadedBatchBytes > MAX_LOADED_BYTES) {
       return resources.loop.delay(STALL_RETRY_NANOS);
     }
-    BatchReader reader = new BatchReader(copy, consumer, resources.config.maxBatchDocumentCount());
-    return reader
-        .readBatch(position, maxColdLoadCount)
+    int sliceDocumentCount = resources.config.maxBatchDocumentCount();
+    boolean isOffloaded =
+        consumer.canAnalyzeAhead()
+            && copy.estimateChangeCount(position.updateSequence())
+                >= (long) MIN_OFFLOADED_BACKLOG_SLICE_COUNT * sliceDocumentCount;
+    BatchReader reader =
+        new BatchReader(
+            copy, consumer, sliceDocumentCount * (isOffloaded ? OFFLOADED_SLICE_COUNT : 1));
+    return (isOffloaded
+            ? reader.readBatchOffLoop(position)
+            : reader.readBatch(position, maxColdLoadCount))
         .thenCompose(
             batch -> {
               resources.loadedBatchBytes += batch.sizeBytes();
-              return applyBatch(batch, reader)
+              return (isOffloaded
+                      ? consumer
+                          .analyzeAhead(batch, sliceDocumentCount)
+                          .thenCompose(slices -> applySlices(slices, reader.isComplete()))
+                      : applyBatch(batch, reader.isComplete()))
                   .whenComplete((_, _) -> resources.loadedBatchBytes -= batch.sizeBytes());
             });
   }
 
-  private CompletableFuture<Void> applyBatch(Batch batch, BatchReader reader) {
+  /** Each slice waits for its turn, so a query that begins to wait lends it its class. */
+  private CompletableFuture<Void> applySlices(List<Batch> slices, boolean isComplete) {
+    batchStart = resources.queueTask(selectWorkClass());
+    return batchStart
+        .thenCompose(_ -> applyBatch(slices.getFirst(), isComplete && slices.size() == 1))
+        .thenCompose(
+            _ ->
+                slices.size() > 1 && position.equals(slices.getFirst().position())
+                    ? applySlices(slices.subList(1, slices.size()), isComplete)
+                    : CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Void> applyBatch(Batch batch, boolean isComplete) {
     if (!checkValidity()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -396,7 +430,7 @@ public final class IndexFeeder {
         .thenAccept(
             appliedPosition -> {
               position = appliedPosition;
-              if (reader.isComplete() && position.equals(batch.position()) && checkValidity()) {
+              if (isComplete && position.equals(batch.position()) && checkValidity()) {
                 state = State.READY;
                 lacksLiveDocuments = false;
                 completeSequence = position.updateSequence();

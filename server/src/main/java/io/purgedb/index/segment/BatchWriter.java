@@ -8,7 +8,6 @@ import io.purgedb.index.buffer.PostingBuffer;
 import io.purgedb.index.segment.IndexConsumer.Batch;
 import io.purgedb.model.Document;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one batch to a buffer. Other members' queries run between the tasks of a large batch, so
@@ -17,12 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class BatchWriter {
   /** The number of document bytes that take as long to index as one term takes to insert. */
   private static final int TERM_COST_BYTES = 8;
-
-  /**
-   * The terms of a batch. Those of document {@code i} end at {@code endIndexes[i]}, and {@code
-   * values[i]} is null if the index excludes it.
-   */
-  private record AnalyzedBatch(TermList terms, int[] endIndexes, byte[] @Nullable [] values) {}
 
   private final IndexResources resources;
   private final Analyzer analyzer;
@@ -83,50 +76,38 @@ final class BatchWriter {
     }
   }
 
-  /** Analyzes the batch on another thread, and applies it in several tasks. */
+  /** Analyzes the batch on another thread if necessary, and applies it in several tasks. */
   CompletableFuture<Void> writeInSlices() {
     CompletableFuture<Void> written = new CompletableFuture<>();
-    return resources
-        .loop
-        .offload(this::analyzeBatch)
-        .thenAccept(analyzed -> writeSlice(analyzed, written))
-        .thenCompose(_ -> written);
-  }
-
-  private AnalyzedBatch analyzeBatch() {
-    int count = batch.documents().size();
-    AnalyzedBatch result = new AnalyzedBatch(new TermList(), new int[count], new byte[count][]);
-    for (int index = 0; index < count; index++) {
-      Document document = batch.documents().get(index);
-      if (analyzer.analyze(document, result.terms)) {
-        result.values[index] = analyzer.computeValues(document);
-      }
-      result.endIndexes[index] = result.terms.count;
-    }
-    return result;
+    CompletableFuture<AnalyzedBatch> analysis =
+        batch.analyzed() != null
+            ? CompletableFuture.completedFuture(batch.analyzed())
+            : resources.loop.offload(
+                () -> AnalyzedBatch.analyzeDocuments(analyzer, batch.documents()));
+    return analysis.thenAccept(analyzed -> writeSlice(analyzed, written)).thenCompose(_ -> written);
   }
 
   private void writeSlice(AnalyzedBatch analyzed, CompletableFuture<Void> written) {
     int sliceEnd = termIndex + Math.max(16, resources.config.maxInlineBytes() / TERM_COST_BYTES);
-    for (; documentIndex < analyzed.endIndexes.length; documentIndex++) {
+    for (; documentIndex < analyzed.endIndexes().length; documentIndex++) {
       if (analyzer.isOrderedByTerm()) {
         if (termIndex >= sliceEnd) {
           resources.loop.execute(() -> writeSlice(analyzed, written));
           return;
         }
-        replaceRows(analyzed.terms, termIndex, analyzed.endIndexes[documentIndex]);
-        termIndex = analyzed.endIndexes[documentIndex];
+        replaceRows(analyzed.terms(), termIndex, analyzed.endIndexes()[documentIndex]);
+        termIndex = analyzed.endIndexes()[documentIndex];
         continue;
       }
-      byte[] values = analyzed.values[documentIndex];
+      byte[] values = analyzed.values()[documentIndex];
       if (values != null) {
         if (number < 0) {
           startDocument(values);
         }
-        int endIndex = Math.min(sliceEnd, analyzed.endIndexes[documentIndex]);
-        buffer.addTerms(analyzed.terms, termIndex, endIndex);
+        int endIndex = Math.min(sliceEnd, analyzed.endIndexes()[documentIndex]);
+        buffer.addTerms(analyzed.terms(), termIndex, endIndex);
         termIndex = endIndex;
-        if (termIndex < analyzed.endIndexes[documentIndex]) {
+        if (termIndex < analyzed.endIndexes()[documentIndex]) {
           resources.loop.execute(() -> writeSlice(analyzed, written));
           return;
         }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An index of one copy as {@link IndexFeeder} sees it; an adapter for another search engine would
@@ -27,6 +28,7 @@ public interface IndexConsumer {
    * @param reindexedSequences the ascending update sequences of {@code reindexedOrdinals}
    * @param documents the state of each of {@code reindexedOrdinals}, which replaces the indexed one
    * @param position the position of the index after the batch
+   * @param analyzed the terms of {@code documents}, if {@link #analyzeAhead} has computed them
    */
   record Batch(
       IntList removedOrdinals,
@@ -34,22 +36,31 @@ public interface IndexConsumer {
       LongList reindexedSequences,
       List<Document> documents,
       long sizeBytes,
-      Position position) {
+      Position position,
+      @Nullable AnalyzedBatch analyzed) {
     /** Returns the prefix that {@code mapped} replaces, of a batch that follows {@code start}. */
     @SuppressWarnings("ReferenceEquality") // Most analyzers return their argument.
     Batch withDocuments(List<Document> mapped, Position start) {
-      int count = mapped.size();
-      return mapped == documents
-          ? this
-          : new Batch(
-              removedOrdinals,
-              reindexedOrdinals.subList(0, count),
-              reindexedSequences.subList(0, count),
-              mapped,
-              mapped.stream().mapToLong(Document::getContentSizeBytes).sum(),
-              count == documents.size()
-                  ? position
-                  : new Position(reindexedSequences.getLong(count - 1), start.purgeSequence()));
+      return mapped == documents ? this : createSlice(0, mapped, start, null);
+    }
+
+    /** Returns the part from {@code fromIndex} that {@code sliceDocuments} replace. */
+    Batch createSlice(
+        int fromIndex,
+        List<Document> sliceDocuments,
+        Position start,
+        @Nullable AnalyzedBatch sliceTerms) {
+      int toIndex = fromIndex + sliceDocuments.size();
+      return new Batch(
+          fromIndex == 0 ? removedOrdinals : IntList.of(),
+          reindexedOrdinals.subList(fromIndex, toIndex),
+          reindexedSequences.subList(fromIndex, toIndex),
+          sliceDocuments,
+          sliceDocuments.stream().mapToLong(Document::getContentSizeBytes).sum(),
+          toIndex == documents.size()
+              ? position
+              : new Position(reindexedSequences.getLong(toIndex - 1), start.purgeSequence()),
+          sliceTerms);
     }
   }
 
@@ -85,6 +96,15 @@ public interface IndexConsumer {
 
   /** Returns whether batches must wait for background work. */
   boolean isStalled();
+
+  /** Returns whether the consumer supports {@link #analyzeAhead}. */
+  boolean canAnalyzeAhead();
+
+  /**
+   * Analyzes {@code batch} on another thread, and divides it into at least one slice, of up to
+   * {@code maxDocumentCount}. The caller applies them in order, and no other batch before them.
+   */
+  CompletableFuture<List<Batch>> analyzeAhead(Batch batch, int maxDocumentCount);
 
   /** Applies a prefix of {@code batch}, and returns its position once queries reflect it. */
   CompletableFuture<Position> applyBatch(Batch batch);

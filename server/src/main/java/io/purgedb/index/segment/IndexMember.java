@@ -3,7 +3,10 @@ package io.purgedb.index.segment;
 import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.buffer.PostingBuffer;
 import io.purgedb.index.segment.Segment.Section;
+import io.purgedb.model.Document;
 import io.purgedb.storage.ShardStore;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -116,6 +119,31 @@ public final class IndexMember implements IndexConsumer {
   @Override
   public boolean isStalled() {
     return index.isStalled();
+  }
+
+  @Override
+  public boolean canAnalyzeAhead() {
+    return !analyzer.mapsDocuments();
+  }
+
+  @Override
+  public CompletableFuture<List<Batch>> analyzeAhead(Batch batch, int maxDocumentCount) {
+    List<Document> documents = batch.documents();
+    if (documents.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of(batch));
+    }
+    Position start = position;
+    return index.resources.loop.offload(
+        () -> {
+          List<Batch> slices = new ArrayList<>();
+          for (int from = 0; from < documents.size(); from += maxDocumentCount) {
+            List<Document> slice =
+                documents.subList(from, Math.min(documents.size(), from + maxDocumentCount));
+            AnalyzedBatch terms = AnalyzedBatch.analyzeDocuments(analyzer, slice);
+            slices.add(batch.createSlice(from, slice, start, terms));
+          }
+          return slices;
+        });
   }
 
   @Override

@@ -57,7 +57,7 @@ public final class SegmentIndex {
 
   public final PartSet parts = new PartSet();
 
-  private final IndexResources resources;
+  final IndexResources resources;
   private final Analyzer analyzer;
   private final SegmentFiles files;
   private final SegmentMaintenance maintenance;
@@ -204,7 +204,7 @@ public final class SegmentIndex {
     }
     PostingBuffer buffer = activeBuffer == null ? createBuffer() : activeBuffer;
     BatchWriter writer = new BatchWriter(resources, analyzer, parts, buffer, member, batch);
-    if (!isInline(batch)) {
+    if (!isInline(batch) || batch.analyzed() != null) {
       return writer.writeInSlices().thenRun(() -> finishBatch(member, batch, buffer));
     }
     writer.writeInline();

@@ -84,6 +84,11 @@ public final class ViewAnalyzer implements Analyzer {
 
   /** Replaces the body of each winner by its terms, each after its length (4). */
   @Override
+  public boolean mapsDocuments() {
+    return true;
+  }
+
+  @Override
   public CompletableFuture<List<Document>> mapDocuments(List<Document> documents) {
     return documents.isEmpty()
         ? completedFuture(documents)

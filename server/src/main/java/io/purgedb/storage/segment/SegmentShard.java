@@ -104,6 +104,14 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
+  public CompletableFuture<List<Document>> loadAll(
+      List<DocumentKey> requestedKeys, boolean needsFullHistory) {
+    return isDropped
+        ? CompletableFuture.failedFuture(createDroppedFailure())
+        : new RecordBatchReader(log, this).loadDocuments(requestedKeys, needsFullHistory);
+  }
+
+  @Override
   public long getRecordSizeBytes(DocumentKey key) {
     int ordinal = keys.findOrdinal(key);
     return ordinal < 0 ? 0 : state.getStateSizeBytes(ordinal);
@@ -207,7 +215,7 @@ final class SegmentShard implements ShardStore {
       List<DocumentKey> requestedKeys, int maxBytes) {
     return isDropped
         ? CompletableFuture.failedFuture(createDroppedFailure())
-        : RecordBatchReader.readBatch(log, this, requestedKeys, maxBytes);
+        : new RecordBatchReader(log, this).readBatch(requestedKeys, maxBytes);
   }
 
   @Override

@@ -72,7 +72,7 @@ class RecordBatchTest {
   }
 
   @Test
-  void readOmitsRecordsThatAreNotSelfContained() {
+  void readOmitsRecordsThatAreNotSelfContainedAndLoadAllReturnsThem() {
     source.write("plain", "text");
     source.write("purged", "text");
     source.purge("purged");
@@ -99,6 +99,15 @@ class RecordBatchTest {
             listKeys(
                 readBatch("absent", "purged", "recreated", "large", "archived", "paged", "plain")))
         .containsExactly(toKey("plain"));
+
+    source.write("unsynced", "text");
+    List<String> ids =
+        List.of("absent", "plain", "purged", "recreated", "large", "archived", "paged", "unsynced");
+    List<Document> documents =
+        source.scheduler.await(
+            source.getShard().loadAll(ids.stream().map(StoreFixture::toKey).toList(), true));
+    assertThat(documents.stream().map(StoreFixture::encode))
+        .containsExactlyElementsOf(ids.stream().map(id -> encode(source.load(id))).toList());
   }
 
   @Test

@@ -36,7 +36,7 @@ final class TransferMutations {
           new SourceMutation(
               "REPLACED_RECORD_IS_SENT",
               "RecordTransferTest#sourceSendsNoRecordThatIsPurgedDuringItsRead",
-              new Patch(READER, "&& isCurrent", "")),
+              new Patch(READER, "results.set(index, null);", "")),
           new SourceMutation(
               "UNSYNCED_RECORD_IS_SENT",
               "RecordTransferTest#sourceSendsNoUnsyncedRecord",
