@@ -90,6 +90,26 @@ class StatusPageTest extends ThreeNodeTestBase {
   }
 
   @Test
+  void namesASlowNodeAndItsCause() {
+    browser.executeScript(
+        """
+        const sendRequest = fetch;
+        window.fetch = async (url, options) => {
+          const response = await sendRequest(url, options);
+          if (!url.endsWith('/_cluster/status')) {
+            return response;
+          }
+          const status = await response.json();
+          Object.assign(status.nodes[1].load, {slow_resource: 'disk', weight: 1});
+          return Response.json(status);
+        };
+        """);
+
+    waitForText("#summary", "Node 1 has a slow disk");
+    waitForText("#nodes", "slow disk 1");
+  }
+
+  @Test
   void marksItsDataAsStaleWhileTheServingNodeIsPausedOrDead() {
     node.pauseProcess();
     waitForText("#staleness", "does not answer");
@@ -213,7 +233,7 @@ class StatusPageTest extends ThreeNodeTestBase {
     waitForText("#order-database", database.getName());
 
     browser.findElement(By.cssSelector("option[value='" + database.getName() + "']")).click();
-    browser.findElement(By.name("reference")).sendKeys("case 44");
+    browser.findElement(By.name("reference")).sendKeys(" case 44 ");
     browser.findElement(By.name("targets")).sendKeys("visit0\nvisit1\n");
     browser.findElement(By.id("preview-order")).click();
     waitForText("#order-result", "Matching documents: 2 (visit0, visit1)");
@@ -225,7 +245,7 @@ class StatusPageTest extends ThreeNodeTestBase {
     browser.findElement(By.id("submit-order")).click();
     waitForText("#receipts", "held " + database.getName() + " case 44");
 
-    browser.findElement(By.name("search")).sendKeys("case 44\n");
+    browser.findElement(By.name("search")).sendKeys("case 44  \n");
     waitForText("#receipts", "1 retained under legal hold: court-17.");
     assertThat(getText("#receipts")).doesNotContain("another case");
     browser.executeCdpCommand(

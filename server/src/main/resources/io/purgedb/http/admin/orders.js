@@ -18,7 +18,8 @@ const submitButton = /** @type {HTMLButtonElement} */ (document.getElementById('
 
 /** The latest order to be previewed, until an input changes. @type {Order | null} */
 let previewedOrder = null;
-let inputEventCount = 0;
+/** Counts inputs and previews, so that a late response does not replace what followed it. */
+let formEventCount = 0;
 
 /** Keeps the selected database if it still exists. @type {(names: string[]) => void} */
 export function setDatabaseNames(names) {
@@ -31,12 +32,13 @@ export function setDatabaseNames(names) {
 /** @type {(onSubmission: () => void) => void} */
 export function initializeOrderForm(onSubmission) {
   form.addEventListener('input', () => {
-    inputEventCount++;
+    formEventCount++;
     discardPreview('');
   });
   form.addEventListener('submit', (event) => {
     event.preventDefault();
-    previewOrder().catch((error) => showError(
+    const previewNumber = ++formEventCount;
+    previewOrder().catch((error) => previewNumber === formEventCount && showError(
       error instanceof SyntaxError ? `The selector is not JSON: ${error.message}` : describeError(error)));
   });
   submitButton.addEventListener('click', () => previewedOrder && submitOrder(previewedOrder).then(onSubmission));
@@ -56,8 +58,10 @@ function showError(message) {
 
 /** @type {() => Order} */
 function parseForm() {
-  const {database, partition, kind, targets, reference} =
-    /** @type {Record<string, string>} */ (Object.fromEntries(new FormData(form)));
+  const fields = /** @type {Record<string, string>} */ (Object.fromEntries(new FormData(form)));
+  const {database, kind, targets} = fields;
+  const partition = fields.partition.trim();
+  const reference = fields.reference.trim();
   const partitionPath = partition ? `/_partition/${encodeURIComponent(partition)}` : '';
   const path = `/${encodeURIComponent(database)}${partitionPath}/_erasures`;
   if (kind === 'ids') {
@@ -120,10 +124,10 @@ function formatIds(ids, totalCount) {
 /** @type {(order: Order) => Promise<void>} */
 async function submitOrder(order) {
   discardPreview('Submitting the order…');
-  const submittedInputCount = inputEventCount;
+  const submittedEventCount = formEventCount;
   try {
     const {id} = await postOrder(order);
-    if (inputEventCount === submittedInputCount) {
+    if (formEventCount === submittedEventCount) {
       form.reset();
     }
     discardPreview(`Order ${id} is accepted.`);

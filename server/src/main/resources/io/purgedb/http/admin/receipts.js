@@ -43,7 +43,7 @@ let searchText = '';
 export function initializeReceipts(refresh) {
   const form = /** @type {HTMLFormElement} */ (document.getElementById('order-search'));
   const applySearch = () => {
-    searchText = String(new FormData(form).get('search'));
+    searchText = String(new FormData(form).get('search')).trim();
     maxRowCount = PAGE_ROW_COUNT;
     setContent('receipts', createElement('p', 'note', 'Loading…'));
     refresh();

@@ -16,7 +16,8 @@ import {describeError, fetchJson, fetchResponse, handleEndedSession, ResponseErr
  *   convergence: Convergence, document_count: number, registry_count: number,
  *   purge_log_bytes: number, log_bytes: number, index_bytes: number, free_bytes: number,
  *   accepts_writes: boolean}} Totals
- * @typedef {{id: number, host: string, zone: string, totals: Totals | null}} Member
+ * @typedef {{id: number, host: string, zone: string, totals: Totals | null,
+ *   load?: {weight: number, slow_resource: string | null} | null}} Member
  * @typedef {{name: string, placement: number[][], copies: Record<string, number>,
  *   shards_without_quorum: number[]}} Database
  * @typedef {{database: string, shard: number, node: number, state: string,
@@ -49,9 +50,15 @@ function renderSummary(status) {
   if (problems.length > 0) {
     return createBadge('unreachable', problems.join('. '));
   }
-  return status.is_converged
-    ? createBadge('serving', 'All copies are serving')
-    : createBadge('catching_up', 'Converging');
+  const slowNodes = status.nodes.flatMap(({id, load}) =>
+    load?.slow_resource ? [`Node ${id} has a ${describeSlowResource(load.slow_resource)}`] : []);
+  return createBadge(status.is_converged && slowNodes.length === 0 ? 'serving' : 'catching_up',
+    [status.is_converged ? 'All copies are serving' : 'Converging', ...slowNodes].join('. '));
+}
+
+/** @type {(resource: string) => string} */
+function describeSlowResource(resource) {
+  return `slow ${resource.replace('cpu', 'CPU')}`;
 }
 
 /** Renders one column per shard, with its copies in node order. @type {(database: Database, copies: Copy[]) => HTMLElement} */
@@ -79,12 +86,15 @@ function renderDatabase(database, copies) {
 /** @type {(nodes: Member[]) => HTMLElement} */
 function renderNodes(nodes) {
   return createTable(
-    ['Node', 'Host', 'Zone', 'State', 'Metadata', 'Copies', 'Indexes', '#Documents', '#Registry',
+    ['Node', 'Host', 'Zone', 'State', '#Weight', 'Metadata', 'Copies', 'Indexes', '#Documents', '#Registry',
       '#Purge log', '#Files', '#Disk free'],
-    nodes.map(({id, host, zone, totals}) => [String(id), host, zone || '–', ...totals === null
+    nodes.map(({id, host, zone, totals, load}) => [String(id), host, zone || '–', ...totals === null
       ? [createBadge('unreachable')]
       : [
-        createBadge(totals.accepts_writes ? 'up' : 'disk_full'),
+        totals.accepts_writes && load?.slow_resource
+          ? createBadge('catching_up', describeSlowResource(load.slow_resource))
+          : createBadge(totals.accepts_writes ? 'up' : 'disk_full'),
+        load ? String(load.weight) : '–',
         totals.voter_state.replace('_', '-'),
         createElement('span', '', ...createCountBadges(totals.copies)),
         createElement('span', '', ...createCountBadges(totals.indexes)),
