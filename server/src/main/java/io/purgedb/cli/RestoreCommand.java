@@ -71,15 +71,28 @@ final class RestoreCommand implements Callable<Integer> {
           && !path.equals(registryPath)) {
         sources.addFirst(createRegistrySource(registryFrame, registry, secondRegistryPass));
       }
-      // The registry is the newer file, so its security object has the later revocations.
       upload.restoreDatabase(
-          registryHeader == null ? header : header.withRestrictionsOf(registryHeader),
+          mergeHeaders(header, registryHeader),
           sources,
           List.of(new Part(header.shardCount(), secondPass)),
           0,
           () -> {});
       return 0;
     }
+  }
+
+  private BackupProtocol.Header mergeHeaders(
+      BackupProtocol.Header backup, BackupProtocol.@Nullable Header registry)
+      throws IOException, InterruptedException {
+    if (registry == null || registryPath == null) {
+      return backup;
+    }
+    // The registry is the newer file, so its security object has the later revocations.
+    BackupProtocol.Header merged = backup.withRestrictionsOf(registry);
+    // A replacement keeps the repositories of the serving database.
+    return upload.replacesDatabase || registryPath.equals(path)
+        ? merged
+        : new FileRepositoryTimes(path, registryPath, registry).limitTimes(merged);
   }
 
   private RestoreSource createRegistrySource(

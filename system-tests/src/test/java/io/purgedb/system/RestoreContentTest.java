@@ -10,11 +10,14 @@ import io.purgedb.system.harness.TestNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A restore keeps every revision that no purge reached, and none that one did. */
@@ -38,6 +41,35 @@ class RestoreContentTest extends BackupTestBase {
     node.runCommand(0, "restore", backup, "--registry", backup, "--confirm-registry-time", time);
 
     assertThat(search.get()).isEqualTo(lines);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repositoryTimePrecedesOnlyAnOrderThatTheRegistryFileLacks(boolean hasRegistryOrder) {
+    String later = backup + ".later";
+    String registry = backup + ".registry";
+    createDocument("chart");
+    String time = parseTime(node.runCommand(0, "backup", name, backup));
+    JsonNode receipt = waitForReceipt(submitOrder(Map.of("patient", "p1")), "erased");
+    node.runCommand(0, "backup", name, later);
+    if (!hasRegistryOrder) {
+      sendRequest("DELETE", "?erase_registry=true", null, 200);
+      node.runCommand(0, "restore", backup, "--registry", backup, "--confirm-registry-time", time);
+    }
+    long purgedThrough = Instant.now().plusSeconds(60).getEpochSecond();
+    sendRequest("PUT", "_backup/repository?location=/other&time=" + purgedThrough, null, 200);
+    time = parseTime(node.runCommand(0, "export-registry", name, registry));
+    sendRequest("DELETE", "?erase_registry=true", null, 200);
+
+    node.runCommand(0, "restore", later, "--registry", registry, "--confirm-registry-time", time);
+
+    JsonNode listed =
+        sendRequest("GET", "_backup/repository", null, 200).at("/repositories/0/purged_through");
+    assertThat(Instant.parse(listed.asString()).getEpochSecond())
+        .isEqualTo(
+            hasRegistryOrder
+                ? purgedThrough
+                : Instant.parse(receipt.path("saved_at").asString()).getEpochSecond() - 1);
   }
 
   @Test

@@ -6,20 +6,13 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.RepositoryProperties;
 import io.purgedb.cluster.RepositoryProperties.Repository;
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.Receipt;
-import io.purgedb.model.RegistryRecords;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
  * The repositories of a replaced or deleted database lack the purges of the orders that only the
@@ -43,28 +36,14 @@ record RepositoryTimeLimit(
     if (entries.isEmpty()) {
       return completedFuture(null);
     }
-    Map<String, Receipt> addedReceiptsById = new HashMap<>();
-    LongSummaryStatistics formerOrderTimes = new LongSummaryStatistics();
-    return visitAuditedReceipts(
-            StateReader.listShards(staging),
-            receipt -> addedReceiptsById.put(receipt.id(), receipt))
-        .thenCompose(
-            _ ->
-                visitAuditedReceipts(
-                    formerShards,
-                    known -> {
-                      formerOrderTimes.accept(computeSecondBefore(known));
-                      addedReceiptsById.computeIfPresent(
-                          known.id(),
-                          (_, added) ->
-                              added.retainedCount() < known.retainedCount() ? added : null);
-                    }))
+    AuditedOrders restored = new AuditedOrders();
+    AuditedOrders former = new AuditedOrders();
+    return readOrders(StateReader.listShards(staging), restored)
+        .thenCompose(_ -> readOrders(formerShards, former))
         .thenCompose(
             _ -> {
-              long addedLimit =
-                  addedReceiptsById.values().stream()
-                      .mapToLong(RepositoryTimeLimit::computeSecondBefore)
-                      .reduce(Long.MAX_VALUE, Math::min);
+              long addedLimit = restored.computeTimeLimit(former);
+              long unlistedLimit = former.computeTimeLimit(new AuditedOrders());
               return Futures.runInSequence(
                   List.copyOf(entries.entrySet()),
                   entry ->
@@ -72,13 +51,20 @@ record RepositoryTimeLimit(
                           entry.getKey(),
                           entry.getValue(),
                           Math.min(
-                              addedLimit,
-                              findFormerTime(entry.getValue()).orElse(formerOrderTimes.getMin()))));
+                              addedLimit, findFormerTime(entry.getValue()).orElse(unlistedLimit))));
             });
   }
 
-  private static long computeSecondBefore(Receipt receipt) {
-    return Instant.parse(Objects.requireNonNull(receipt.savedAt())).getEpochSecond() - 1;
+  private CompletableFuture<?> readOrders(List<StateReader.Source> shards, AuditedOrders orders) {
+    return context
+        .reader()
+        .scanSources(
+            shards,
+            StateScan.Scope.ERASURE_RECORDS,
+            (_, records) -> {
+              orders.addReceipts(records);
+              return completedFuture(true);
+            });
   }
 
   private static long getEpochSecond(Repository repository) {
@@ -105,23 +91,5 @@ record RepositoryTimeLimit(
             .submit(
                 new MetadataCommand.SetDatabaseProperty(
                     owner.id(), name, Long.toString(maxEpochSecond)));
-  }
-
-  /** Calls {@code visitor} on the loop. A later audit gives every other receipt a later time. */
-  private CompletableFuture<?> visitAuditedReceipts(
-      List<StateReader.Source> shards, Consumer<Receipt> visitor) {
-    return context
-        .reader()
-        .scanSources(
-            shards,
-            StateScan.Scope.ERASURE_RECORDS,
-            (_, records) -> {
-              records.stream()
-                  .filter(RegistryRecords::isReceipt)
-                  .map(ErasureService::parseReceipt)
-                  .filter(receipt -> receipt.erasedAt() != null || receipt.heldAt() != null)
-                  .forEach(visitor);
-              return completedFuture(true);
-            });
   }
 }
