@@ -10,13 +10,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Searches the access log of any node, one bounded page at a time. Thread-safe. */
@@ -51,11 +48,11 @@ public final class AccessLogSearch {
               AdminJson.createCodec(Page.class))
           .withRouting(WorkerRouting.toAnyWorker());
 
-  private final Path directory;
+  private final AccessLogFiles files;
   private final WorkerParts worker;
 
-  public AccessLogSearch(Path directory, List<WorkerParts> workers) {
-    this.directory = directory;
+  public AccessLogSearch(AccessLogFiles files, List<WorkerParts> workers) {
+    this.files = files;
     worker = workers.getFirst();
     for (WorkerParts each : workers) {
       each.loop()
@@ -73,7 +70,10 @@ public final class AccessLogSearch {
   }
 
   private Page scanFile(Query query) throws IOException {
-    List<String> names = listFileNames(query.cursor().file());
+    List<String> names =
+        files.listNames().stream()
+            .filter(name -> name.compareTo(query.cursor().file()) >= 0)
+            .toList();
     List<String> lines = new ArrayList<>();
     if (names.isEmpty()) {
       return new Page(lines, null);
@@ -86,7 +86,7 @@ public final class AccessLogSearch {
                 text ->
                     new String(text.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1))
             .toList();
-    try (InputStream input = Files.newInputStream(directory.resolve(names.getFirst()))) {
+    try (InputStream input = files.readFile(names.getFirst())) {
       long offset = input.skip(startOffset);
       BufferedReader reader =
           new BufferedReader(new InputStreamReader(input, StandardCharsets.ISO_8859_1));
@@ -105,19 +105,5 @@ public final class AccessLogSearch {
       }
     }
     return new Page(lines, names.size() > 1 ? new Cursor(names.get(1), 0) : null);
-  }
-
-  private List<String> listFileNames(String firstName) throws IOException {
-    if (!Files.exists(directory)) {
-      return List.of();
-    }
-    try (Stream<Path> files = Files.list(directory)) {
-      return files
-          .map(file -> String.valueOf(file.getFileName()))
-          .filter(
-              name -> name.endsWith(AccessLogWriter.FILE_SUFFIX) && name.compareTo(firstName) >= 0)
-          .sorted()
-          .toList();
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.purgedb.accesslog;
 
+import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import java.io.ByteArrayOutputStream;
@@ -13,6 +14,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -28,7 +30,6 @@ import org.slf4j.LoggerFactory;
  * or an overflow of its queue, an entry says that earlier ones may be missing. Thread-safe.
  */
 public final class AccessLogWriter implements AutoCloseable {
-  static final String FILE_SUFFIX = ".jsonl";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(AccessLogWriter.class);
   private static final long FLUSH_PERIOD_MILLIS = 100;
@@ -37,6 +38,7 @@ public final class AccessLogWriter implements AutoCloseable {
   /** Purges, administration and refused callers add entries despite a backlog, up to this size. */
   private static final int MAX_PENDING_BYTES = 2 * MAX_BACKLOG_BYTES;
 
+  private final AccessLogFiles files;
   private final FileSystem fileSystem;
   private final Path directory;
   private final InstantSource clock;
@@ -55,6 +57,7 @@ public final class AccessLogWriter implements AutoCloseable {
   private final ByteArrayOutputStream batch = new ByteArrayOutputStream();
 
   private @Nullable Path path;
+  private @Nullable LocalDate partDay;
   private long durableBytes;
   private volatile boolean followsCrash;
   private boolean hasCreatedMarker;
@@ -62,10 +65,10 @@ public final class AccessLogWriter implements AutoCloseable {
   private volatile boolean isFailing;
 
   /** Blocks. */
-  public AccessLogWriter(FileSystem fileSystem, Path directory, InstantSource clock)
-      throws IOException {
-    this.fileSystem = fileSystem;
-    this.directory = directory;
+  public AccessLogWriter(AccessLogFiles files, InstantSource clock) throws IOException {
+    this.files = files;
+    this.fileSystem = files.fileSystem;
+    this.directory = files.directory;
     this.clock = clock;
     openMarker = directory.resolveSibling(directory.getFileName() + ".open");
     followsCrash = fileSystem.exists(openMarker);
@@ -78,8 +81,15 @@ public final class AccessLogWriter implements AutoCloseable {
             this::flushLines, FLUSH_PERIOD_MILLIS, FLUSH_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  public Path getDirectory() {
-    return directory;
+  public AccessLogFiles getFiles() {
+    return files;
+  }
+
+  /** Encrypts the plaintext files. Requires that new files are encrypted. Blocks. */
+  public void encryptFiles() throws IOException {
+    // Only a running write can still append to a plaintext file.
+    CompletableFuture.runAsync(() -> {}, executor).join();
+    files.encryptFiles();
   }
 
   /** Records a preceding crash. Call it as soon as some database has an access log. */
@@ -139,7 +149,12 @@ public final class AccessLogWriter implements AutoCloseable {
         hasCreatedMarker = true;
       }
       if (batch.size() > 0) {
-        writeBatch();
+        LocalDate today = LocalDate.ofInstant(clock.instant(), ZoneOffset.UTC);
+        if (fileSystem.isEncrypting()) {
+          writeEncryptedBatch(today);
+        } else {
+          writeBatch(files.getPlaintextPath(today));
+        }
       }
       pendingBytes.addAndGet(-batch.size());
       batch.reset();
@@ -157,23 +172,49 @@ public final class AccessLogWriter implements AutoCloseable {
   }
 
   /** A retry overwrites what the failed write left. */
-  private void writeBatch() throws IOException {
-    Path todayPath =
-        directory.resolve(LocalDate.ofInstant(clock.instant(), ZoneOffset.UTC) + FILE_SUFFIX);
+  private void writeBatch(Path todayPath) throws IOException {
     if (!todayPath.equals(path) || !fileSystem.exists(todayPath)) {
       fileSystem.createDirectories(directory);
-      try (FileHandle file = fileSystem.open(todayPath)) {
+      try (FileHandle file = fileSystem.openRaw(todayPath)) {
         durableBytes = endLastLine(file);
       }
       fileSystem.syncDirectory(directory);
       path = todayPath;
     }
-    try (FileHandle file = fileSystem.open(todayPath)) {
+    try (FileHandle file = fileSystem.openRaw(todayPath)) {
       durableBytes = Math.min(durableBytes, file.getSize());
       file.write(ByteBuffer.wrap(batch.toByteArray()), durableBytes);
       file.sync();
     }
     durableBytes += batch.size();
+  }
+
+  /** A retry starts a new part, so the lines of a failed write may occur twice. */
+  private void writeEncryptedBatch(LocalDate today) throws IOException {
+    Path part = path;
+    boolean isNew = part == null || !today.equals(partDay) || !fileSystem.exists(part);
+    partDay = null;
+    if (part == null || isNew) {
+      fileSystem.createDirectories(directory);
+      part = files.findNextPart(today);
+      path = part;
+    }
+    try (FileHandle file = fileSystem.open(part)) {
+      if (!file.isEncrypted()) {
+        throw new IOException("the key of " + part + " is damaged");
+      }
+      file.write(ByteBuffer.wrap(batch.toByteArray()), file.getSize());
+      file.sync();
+      if (isNew) {
+        fileSystem.syncDirectory(directory);
+      }
+    } catch (IOException failure) {
+      if (isNew) {
+        FileEraser.eraseFile(fileSystem, part);
+      }
+      throw failure;
+    }
+    partDay = today;
   }
 
   /** Ends a line that a crash has torn, and returns the size of {@code file}. */

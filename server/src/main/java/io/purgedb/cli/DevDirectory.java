@@ -3,6 +3,7 @@ package io.purgedb.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.node.ConfigException;
+import io.purgedb.node.EncryptionConfig;
 import io.purgedb.node.NodeConfig;
 import io.purgedb.node.NodeConfig.Admin;
 import io.purgedb.node.NodeConfig.Cluster;
@@ -108,6 +109,7 @@ final class DevDirectory {
               admin,
               config.cluster(),
               config.security(),
+              config.encryption(),
               config.peerCluster(),
               config.tuning()));
     }
@@ -186,6 +188,7 @@ final class DevDirectory {
         new Cluster(
             generateSecret(SECRET_BYTES), workerCount, new Listen(host, clusterPort), members),
         SecurityConfig.DEFAULT,
+        EncryptionConfig.DEFAULT,
         PeerClusterConfig.DEFAULT,
         Tuning.DEFAULT);
   }
@@ -210,6 +213,7 @@ final class DevDirectory {
             new Listen(cluster.listen().host(), clusterPort + nodeId),
             members),
         config.security(),
+        config.encryption(),
         config.peerCluster(),
         config.tuning());
   }

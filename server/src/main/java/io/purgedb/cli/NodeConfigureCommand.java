@@ -90,6 +90,7 @@ final class NodeConfigureCommand implements Callable<Integer> {
             deriveListen(cluster.listen(), member.host(), newHost, portOffset),
             members),
         template.security(),
+        template.encryption(),
         template.peerCluster(),
         template.tuning());
   }

@@ -9,6 +9,7 @@ import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.ClusterStatus;
 import io.purgedb.coordinator.admin.Convergence;
 import io.purgedb.coordinator.admin.CopyReport;
+import io.purgedb.coordinator.admin.EncryptionReport;
 import io.purgedb.coordinator.admin.WaitingMove;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -43,6 +44,7 @@ final class StatusCommand extends AdminCommand<ClusterStatus> {
   void printResult(ClusterStatus status) {
     printNodes(status.nodes());
     printLoads(status.nodes());
+    printEncryption(status.nodes());
     TextTable databases =
         new TextTable("DATABASE", "SHARDS", "COPIES", "MOVES", "SHARDS WITHOUT QUORUM");
     for (ClusterStatus.Database each : status.databases()) {
@@ -155,6 +157,26 @@ final class StatusCommand extends AdminCommand<ClusterStatus> {
 
   private static String formatMicros(int micros) {
     return String.format(Locale.ROOT, "%.1f ms", micros / 1e3);
+  }
+
+  private static void printEncryption(List<ClusterStatus.Node> nodes) {
+    TextTable table = new TextTable("NODE", "ENCRYPTION", "KEY ID", "PLAINTEXT LEFT");
+    for (ClusterStatus.Node node : nodes) {
+      ClusterStatus.Totals totals = node.totals();
+      if (totals == null) {
+        continue;
+      }
+      EncryptionReport report = totals.encryption();
+      if (report == null) {
+        table.addRow(node.id(), "off", "-", "all");
+      } else if (!report.isActive()) {
+        table.addRow(node.id(), "awaits feature level 7", report.keyId(), "all");
+      } else {
+        String state = report.plaintextBytes() == 0 ? "complete" : "in progress";
+        table.addRow(node.id(), state, report.keyId(), formatBytes(report.plaintextBytes()));
+      }
+    }
+    table.printRows();
   }
 
   private static void printConditions(List<CopyReport> copies) {

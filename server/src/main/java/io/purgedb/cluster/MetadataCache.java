@@ -118,7 +118,7 @@ final class MetadataCache {
   private boolean wasCorrupt;
   private boolean storesOnlyVersion;
   private volatile ClusterMetadata current;
-  private ClusterMetadata newest;
+  private volatile ClusterMetadata newest;
   private CompletableFuture<Void> newestPublication = CompletableFuture.completedFuture(null);
   private boolean hasReportedOtherCluster;
   private @Nullable Long validationNanos;
@@ -155,6 +155,11 @@ final class MetadataCache {
   /** See {@link DatabaseChangeLog#createDelta}. */
   MetadataDelta createDelta(ClusterMetadata state, long knownVersion) {
     return changeLog.createDelta(state, knownVersion);
+  }
+
+  /** Includes a state that awaits its write. Thread-safe. */
+  boolean hasReceivedLevel(int level) {
+    return newest.hasFeatureLevel(level);
   }
 
   ClusterMetadata getCurrent() {

@@ -169,6 +169,11 @@ public final class RaftMetadataService implements MetadataService {
     return rpc;
   }
 
+  /** Returns whether the cluster has {@code level}, before this node stores that. Thread-safe. */
+  public boolean hasReceivedLevel(int level) {
+    return cache.hasReceivedLevel(level);
+  }
+
   public FeatureLevelService getFeatureLevels() {
     return featureLevels;
   }

@@ -4,10 +4,15 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.runtime.linux.LinuxFileSystem;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Exclusive use of a node's data directory. Beside the subdirectories of the workers and of the
@@ -75,7 +80,31 @@ final class DataDirectory implements Closeable {
   }
 
   Path getWorkerDirectory(int workerIndex) {
-    return path.resolve("worker" + workerIndex);
+    return resolveWorkerDirectory(path, workerIndex);
+  }
+
+  static Path resolveWorkerDirectory(Path dataDirectory, int workerIndex) {
+    return dataDirectory.resolve("worker" + workerIndex);
+  }
+
+  /**
+   * Returns the files below {@code directory} in the order of their paths, also while a node runs.
+   * It omits the {@code lost+found} of a mount point, which only the superuser can read.
+   */
+  static List<Path> listFiles(Path directory) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path entry : new LinuxFileSystem().list(directory)) {
+      if (Files.isRegularFile(entry)) {
+        files.add(entry);
+      } else if (Files.isDirectory(entry) && !entry.endsWith("lost+found")) {
+        try {
+          files.addAll(listFiles(entry));
+        } catch (NoSuchFileException _) {
+          // The node has erased an index.
+        }
+      }
+    }
+    return files;
   }
 
   @Override

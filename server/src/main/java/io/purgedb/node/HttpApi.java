@@ -157,7 +157,7 @@ final class HttpApi {
     new AccessLogRoutes(
             metadata,
             new AccessLogSearch(
-                accessLog.getDirectory(), workers.stream().map(Worker::getParts).toList()))
+                accessLog.getFiles(), workers.stream().map(Worker::getParts).toList()))
         .addTo(routes);
     StatusPageRoutes.addTo(routes);
     AuditLog.attachTo(routes);

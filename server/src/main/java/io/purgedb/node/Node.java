@@ -1,5 +1,6 @@
 package io.purgedb.node;
 
+import io.purgedb.accesslog.AccessLogFiles;
 import io.purgedb.accesslog.AccessLogWriter;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.ClusterSettings;
@@ -15,9 +16,11 @@ import io.purgedb.http.HttpServer;
 import io.purgedb.http.Route;
 import io.purgedb.http.WeightAgent;
 import io.purgedb.metrics.MachineMetrics;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.node.NodeConfig.Listen;
 import io.purgedb.replication.copy.WitnessDirectory;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.encryption.DirectoryEncryption;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.linux.LinuxFileSystem;
@@ -125,6 +128,7 @@ public final class Node implements AutoCloseable {
     CertificateReloader tls = new CertificateReloader(config, baseDirectory);
     PeerCluster peerCluster = HttpPeerCluster.createForNode(config, baseDirectory);
     startedParts.push(tls);
+    NodeEncryption encryption = new NodeEncryption(config, baseDirectory);
     DataDirectory directory =
         DataDirectory.open(
             new LinuxFileSystem(),
@@ -156,20 +160,25 @@ public final class Node implements AutoCloseable {
             startLoop("background-network"));
     transport.listen(resolveAddress(config.cluster().listen()));
     MetadataParts metadataParts =
-        startMetadataService(metadataLoop, transport, fileSystem, directory);
+        startMetadataService(metadataLoop, transport, fileSystem, encryption.getRoot(), directory);
     RaftMetadataService metadata = metadataParts.service();
     LoadMonitor loadMonitor = metadataParts.loadMonitor();
     // A removed or lost node must learn that before its copies take part in any quorum.
     waitForResult(metadata.awaitFirstPolls());
     List<Worker> workers =
-        startWorkers(workerLoops, transport, metadata, fileSystem, directory, witnessDirectory);
+        startWorkers(
+            workerLoops, transport, metadata, fileSystem, encryption, directory, witnessDirectory);
 
     AccessLogWriter accessLog =
         new AccessLogWriter(
-            new LinuxFileSystem(),
-            directory.getPath().resolve("access-log"),
+            new AccessLogFiles(
+                new LinuxFileSystem(),
+                encryption.getRoot(),
+                directory.getPath().resolve("access-log")),
             InstantSource.system());
     startedParts.push(accessLog);
+    encryption.startMaintenance(workers, accessLog);
+    startedParts.push(encryption);
     HttpServer httpServer =
         HttpApi.start(
             resolveAddress(config.http()),
@@ -266,7 +275,11 @@ public final class Node implements AutoCloseable {
   }
 
   private MetadataParts startMetadataService(
-      EventLoop loop, TcpTransport transport, FileSystem fileSystem, DataDirectory directory)
+      EventLoop loop,
+      TcpTransport transport,
+      FileSystem fileSystem,
+      DirectoryEncryption encryption,
+      DataDirectory directory)
       throws IOException {
     List<NodeInfo> members =
         config.cluster().nodes().stream()
@@ -283,10 +296,12 @@ public final class Node implements AutoCloseable {
                       RaftMetadataService.open(
                           loop,
                           transport.getMetadataNetwork(),
-                          fileSystem,
+                          encryption.wrapFileSystem(fileSystem),
                           directory.getMetadataDirectory(),
                           members,
                           new SecureRandom());
+                  encryption.setPermit(() -> service.hasReceivedLevel(FeatureLevels.LEVEL_7));
+                  encryption.storeKey();
                   return new MetadataParts(
                       service, new LoadMonitor(loop, service.getRpc(), service::getCurrent));
                 }));
@@ -316,6 +331,7 @@ public final class Node implements AutoCloseable {
       TcpTransport transport,
       MetadataService metadata,
       FileSystem fileSystem,
+      NodeEncryption encryption,
       DataDirectory directory,
       WitnessDirectory witnessDirectory)
       throws IOException {
@@ -329,6 +345,7 @@ public final class Node implements AutoCloseable {
                   new Worker(
                       loop,
                       fileSystem,
+                      encryption.getWorker(workerIndex),
                       transport.getWorkerNetwork(workerIndex),
                       metadata,
                       directory.getWorkerDirectory(workerIndex),

@@ -28,6 +28,7 @@ public record NodeConfig(
     Admin admin,
     Cluster cluster,
     SecurityConfig security,
+    EncryptionConfig encryption,
     PeerClusterConfig peerCluster,
     Tuning tuning) {
   public static final int COPY_COUNT = 3;
@@ -63,6 +64,7 @@ public record NodeConfig(
         admin,
         cluster,
         security,
+        encryption,
         peer,
         tuning);
   }

@@ -38,6 +38,7 @@ public final class NodeConfigFile {
   private static final String TUNING = "tuning";
 
   private static final String SECURITY = "security";
+  private static final String ENCRYPTION = "encryption";
   private static final String PEER_CLUSTER = "peer_cluster";
 
   /** Matches a line up to such a space outside a comment. YAML treats it as text. */
@@ -117,6 +118,9 @@ public final class NodeConfigFile {
     if (config.security().equals(SecurityConfig.DEFAULT)) {
       root.remove(SECURITY);
     }
+    if (config.encryption().equals(EncryptionConfig.DEFAULT)) {
+      root.remove(ENCRYPTION);
+    }
     if (config.peerCluster().equals(PeerClusterConfig.DEFAULT)) {
       root.remove(PEER_CLUSTER);
     }
@@ -171,7 +175,13 @@ public final class NodeConfigFile {
     addMissingMembers(
         root,
         MAPPER.valueToTree(
-            Map.of(SECURITY, SecurityConfig.DEFAULT, PEER_CLUSTER, PeerClusterConfig.DEFAULT)));
+            Map.of(
+                SECURITY,
+                SecurityConfig.DEFAULT,
+                ENCRYPTION,
+                EncryptionConfig.DEFAULT,
+                PEER_CLUSTER,
+                PeerClusterConfig.DEFAULT)));
     JsonNode cluster = root.path("cluster");
     addMissing(cluster, Map.of("worker_count", DEFAULT_WORKER_COUNT, "listen", Map.of()));
     Map<String, Object> addressDefaults =

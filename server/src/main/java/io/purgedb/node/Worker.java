@@ -20,6 +20,7 @@ import io.purgedb.index.analysis.FieldAnalyzer;
 import io.purgedb.index.feed.IndexCheckpoint;
 import io.purgedb.index.segment.DirectoryEraser;
 import io.purgedb.index.segment.IndexConfig;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.CopyUpdate;
 import io.purgedb.replication.copy.ReplicationConfig;
@@ -27,6 +28,7 @@ import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.WitnessDirectory;
 import io.purgedb.rule.FieldSet;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.encryption.DirectoryEncryption;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.PurgeCheckpoint;
@@ -117,6 +119,7 @@ public final class Worker {
   public Worker(
       EventLoop loop,
       FileSystem fileSystem,
+      DirectoryEncryption encryption,
       Network network,
       MetadataService metadataService,
       Path directory,
@@ -132,12 +135,21 @@ public final class Worker {
     long directoryId =
         DataDirectory.checkWorkerDirectory(
             fileSystem, directory, network.getLocalNodeId(), workerIndex);
+    encryption.setPermit(() -> metadataService.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_7));
     store =
         SegmentStore.open(
-            loop, fileSystem, directory.resolve("store"), config.store(), this::hasIntactPeers);
+            loop,
+            fileSystem,
+            encryption,
+            directory.resolve("store"),
+            config.store(),
+            this::hasIntactPeers);
+    encryption.storeKey();
     ReplacedDirectory.checkDirectoryId(store, fileSystem.openMarker(directory), directoryId);
     rpc = new Rpc(loop, network, workerIndex, workerCount);
-    indexManager = new IndexManager(loop, fileSystem, indexDirectory, config.index());
+    indexManager =
+        new IndexManager(
+            loop, encryption.wrapFileSystem(fileSystem), indexDirectory, config.index());
     replication =
         new Replication(
             loop, rpc, store, metadataService, workerIndex, workerCount, config.replication());

@@ -119,6 +119,9 @@ public interface Store {
 
   DiskUsage getDiskUsage();
 
+  /** Returns the size of the log that may hold plaintext. It is 0 only if no file holds any. */
+  long getPlaintextLogBytes();
+
   /** Returns how many reads failed in the latest background verification of the checksums. */
   int getScrubReadErrorCount();
 

@@ -2,6 +2,7 @@ package io.purgedb.accesslog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.runtime.encryption.DirectoryEncryption;
 import io.purgedb.runtime.linux.LinuxFileSystem;
 import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
@@ -25,9 +26,7 @@ final class AccessLogWriterTest {
     Files.createFile(parent.resolve("log.open"));
 
     for (int startCount = 0; startCount < 2; startCount++) {
-      try (AccessLogWriter writer =
-          new AccessLogWriter(
-              new LinuxFileSystem(), file.getParent(), InstantSource.fixed(Instant.EPOCH))) {
+      try (AccessLogWriter writer = createWriter(file.getParent())) {
         writer.activateLog();
         writer.appendLine("{}\n".getBytes(StandardCharsets.UTF_8));
       }
@@ -62,7 +61,7 @@ final class AccessLogWriterTest {
   void startWithAnEarlierLogCreatesTheMarkerBeforeAnyEntry(@TempDir Path parent)
       throws IOException {
     try (AccessLogWriter writer = createWriter(Files.createDirectory(parent.resolve("log")))) {
-      assertThat(writer.getDirectory().resolveSibling("log.open")).exists();
+      assertThat(writer.getFiles().directory.resolveSibling("log.open")).exists();
     }
     assertThat(parent.resolve("log.open")).doesNotExist();
   }
@@ -82,8 +81,7 @@ final class AccessLogWriterTest {
         };
     List<String> linesAtCrash;
 
-    try (AccessLogWriter writer =
-        new AccessLogWriter(new LinuxFileSystem(), directory, blockingClock)) {
+    try (AccessLogWriter writer = new AccessLogWriter(createFiles(directory), blockingClock)) {
       writer.activateLog();
       writer.appendLine("{}\n".getBytes(StandardCharsets.UTF_8));
       linesAtCrash = Files.readAllLines(file);
@@ -94,8 +92,15 @@ final class AccessLogWriterTest {
     KnownBugs.expectFailure("J16", () -> assertThat(linesAtCrash).containsExactly("{}"));
   }
 
+  private static AccessLogFiles createFiles(Path directory) throws IOException {
+    LinuxFileSystem fileSystem = new LinuxFileSystem();
+    return new AccessLogFiles(
+        fileSystem,
+        DirectoryEncryption.openWithoutKey(fileSystem, directory.getParent()),
+        directory);
+  }
+
   private static AccessLogWriter createWriter(Path directory) throws IOException {
-    return new AccessLogWriter(
-        new LinuxFileSystem(), directory, InstantSource.fixed(Instant.EPOCH));
+    return new AccessLogWriter(createFiles(directory), InstantSource.fixed(Instant.EPOCH));
   }
 }

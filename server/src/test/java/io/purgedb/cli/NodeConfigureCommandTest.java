@@ -46,6 +46,7 @@ final class NodeConfigureCommandTest {
                     member.admin(),
                     member.cluster(),
                     member.security(),
+                    member.encryption(),
                     member.peerCluster(),
                     member.tuning())));
     command.configFile = root.resolve("node3/node.yaml");

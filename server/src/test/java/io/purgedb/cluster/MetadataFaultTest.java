@@ -8,8 +8,11 @@ import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.cluster.raft.RaftLog;
 import io.purgedb.cluster.raft.VoterLogs;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.encryption.DirectoryEncryption;
+import io.purgedb.testing.SimulatedEncryption;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -143,6 +146,7 @@ final class MetadataFaultTest {
     assertThat(savedNames).isNotEmpty();
     assertThat(state.properties().keySet()).containsAll(savedNames);
     assertThat(group.disks[7].listAllFiles())
+        .filteredOn(path -> path.startsWith(SimulatedMetadataGroup.DIRECTORY))
         .map(path -> path.getFileName().toString())
         .containsOnly("cache", "raft-" + state.voterEpoch());
   }
@@ -256,7 +260,12 @@ final class MetadataFaultTest {
       RaftLog log =
           VoterLogs.readLog(
               group.scheduler.createProcess("reader").createLoop(),
-              copy,
+              new DirectoryEncryption(
+                      copy,
+                      Path.of("/"),
+                      List.of(SimulatedEncryption.WRAPPING_KEY),
+                      new SplittableRandom(0))
+                  .wrapFileSystem(copy),
               SimulatedMetadataGroup.DIRECTORY,
               cached.voterEpoch());
       maxVersion = Math.max(maxVersion, MetadataStateMachine.replayLog(cached, log).version());

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
+import io.purgedb.runtime.encryption.DirectoryEncryption;
 import io.purgedb.testing.Scheduler;
+import io.purgedb.testing.SimulatedEncryption;
 import io.purgedb.testing.SimulatedEventLoop;
 import io.purgedb.testing.SimulatedFileSystem;
 import io.purgedb.testing.SimulatedNetwork;
@@ -12,6 +15,7 @@ import io.purgedb.testing.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -26,6 +30,7 @@ final class SimulatedMetadataGroup {
   final SimulatedFileSystem[] disks;
   final SimulatedProcess[] processes;
   final MetadataService[] services;
+  final SimulatedEncryption[] encryptions;
   Consumer<ClusterMetadata> listener = _ -> {};
   List<NodeInfo> members;
 
@@ -36,6 +41,8 @@ final class SimulatedMetadataGroup {
     disks = new SimulatedFileSystem[nodeCount];
     processes = new SimulatedProcess[nodeCount];
     services = new MetadataService[nodeCount];
+    encryptions = new SimulatedEncryption[nodeCount];
+    Arrays.setAll(encryptions, nodeId -> new SimulatedEncryption(seed, nodeId));
     IntStream.range(0, nodeCount).forEach(this::replaceDisk);
   }
 
@@ -47,14 +54,20 @@ final class SimulatedMetadataGroup {
     processes[nodeId] = scheduler.createProcess("node" + nodeId);
     SimulatedEventLoop loop = processes[nodeId].createLoop();
     try {
-      services[nodeId] =
+      DirectoryEncryption encryption =
+          encryptions[nodeId].openDirectory(disks[nodeId], Path.of("/"));
+      encryptions[nodeId].recordRestart();
+      RaftMetadataService service =
           RaftMetadataService.open(
               loop,
               network.createEndpoint(nodeId, 0, loop),
-              disks[nodeId],
+              encryption.wrapFileSystem(disks[nodeId]),
               DIRECTORY,
               members,
               scheduler.createRandom());
+      services[nodeId] = service;
+      encryption.setPermit(() -> service.hasReceivedLevel(FeatureLevels.LEVEL_7));
+      encryption.storeKey();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -25,12 +25,14 @@ import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.model.Verdict;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.encryption.DirectoryEncryption;
 import io.purgedb.runtime.scheduler.QueryTicket;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.segment.SegmentStore;
 import io.purgedb.testing.Scheduler;
+import io.purgedb.testing.SimulatedEncryption;
 import io.purgedb.testing.SimulatedFileSystem;
 import io.purgedb.testing.SimulatedProcess;
 import java.io.IOException;
@@ -66,9 +68,15 @@ final class IndexFixture {
   ShardStore copy;
 
   IndexManager manager;
+  final SimulatedEncryption encryption;
   private EventLoop loop;
 
   IndexFixture(long seed, IndexConfig config) {
+    this(seed, config, new SimulatedEncryption(seed, 0));
+  }
+
+  IndexFixture(long seed, IndexConfig config, SimulatedEncryption encryption) {
+    this.encryption = encryption;
     this.scheduler = new Scheduler(seed);
     this.storeDisk = new SimulatedFileSystem(scheduler.createRandom());
     this.indexDisk = new SimulatedFileSystem(scheduler.createRandom());
@@ -138,7 +146,16 @@ final class IndexFixture {
   }
 
   void openIndexes() {
-    manager = new IndexManager(loop, indexDisk, Path.of("/indexes"), config);
+    try {
+      DirectoryEncryption directory = encryption.openDirectory(indexDisk, Path.of("/"));
+      encryption.recordRestart();
+      directory.setPermit(() -> true);
+      directory.storeKey();
+      manager =
+          new IndexManager(loop, directory.wrapFileSystem(indexDisk), Path.of("/indexes"), config);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
     setDefinitions(definitions);
   }
 

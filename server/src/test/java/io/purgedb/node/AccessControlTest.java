@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.http.Access;
 import io.purgedb.http.Route;
 import io.purgedb.node.LocalCluster.Reply;
-import io.purgedb.testing.FileText;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -21,13 +20,11 @@ import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -225,13 +222,9 @@ final class AccessControlTest {
 
     cluster.sendGet(1, createBasicHeader("b", "plaintext-2"), "/").expectStatus(200);
     StringBuilder storedBytes = new StringBuilder();
-    try (Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.filter(file -> file.toString().contains("worker")).toList()) {
-        if (Files.isRegularFile(file)) {
-          storedBytes.append(FileText.decodeContent(Files.readAllBytes(file)));
-        }
-      }
-    }
+    LocalCluster.readAllFiles(directory)
+        .forEach(
+            (file, text) -> storedBytes.append(file.toString().contains("worker") ? text : ""));
     assertThat(storedBytes.indexOf("derived_key")).isNotNegative();
     assertThat(storedBytes.indexOf("plaintext-")).isNegative();
   }

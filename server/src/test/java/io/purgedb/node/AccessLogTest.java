@@ -4,7 +4,6 @@ import static io.purgedb.node.LocalCluster.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.http.Json;
-import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -13,7 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,12 +26,14 @@ final class AccessLogTest {
   private static final String ID = "c1:qzrecord";
 
   private LocalCluster cluster;
+  private Path clusterDirectory;
   private Path logDirectory;
 
   @BeforeEach
   @Timeout(120)
   void startCluster(@TempDir Path directory) throws Exception {
     cluster = new LocalCluster(directory, 3).startNodes();
+    clusterDirectory = directory;
     logDirectory = cluster.getConfigFile(1).resolveSibling("data/access-log");
     sendJson(0, "PUT", "?q=1&partitioned=true", "", 201);
     for (int nodeId = 0; nodeId < 3; nodeId++) {
@@ -122,11 +123,10 @@ final class AccessLogTest {
   }
 
   private String readFiles() throws IOException {
-    StringBuilder text = new StringBuilder();
-    for (File file : Objects.requireNonNullElse(logDirectory.toFile().listFiles(), new File[0])) {
-      text.append(Files.readString(file.toPath()));
-    }
-    return text.toString();
+    return LocalCluster.readAllFiles(clusterDirectory).entrySet().stream()
+        .filter(file -> file.getKey().startsWith(logDirectory))
+        .map(Map.Entry::getValue)
+        .collect(Collectors.joining());
   }
 
   private JsonNode sendJson(

@@ -56,7 +56,7 @@ final class FormatCompatibilityTest {
   /**
    * Limits so small that the sample fills several log segments, index segments and registry files.
    */
-  private static final Worker.Config SMALL_LIMITS = createSmallLimits();
+  static final Worker.Config SMALL_LIMITS = createSmallLimits();
 
   @TempDir private Path directory;
 

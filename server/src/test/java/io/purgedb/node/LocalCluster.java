@@ -7,8 +7,10 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.purgedb.http.Json;
 import io.purgedb.runtime.linux.SharedMemoryMarker;
+import io.purgedb.testing.FileText;
 import io.purgedb.users.PasswordHash;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -19,12 +21,14 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
@@ -33,11 +37,16 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import tools.jackson.databind.JsonNode;
 
-/** Nodes in this process, configured by {@code node.yaml}, with TLS on both of their listeners. */
+/**
+ * Nodes in this process, configured by {@code node.yaml}, with encryption, and TLS on both
+ * listeners.
+ */
 final class LocalCluster implements AutoCloseable {
   static final String ALLOWED_ORIGIN = "https://app.example";
   static final Map<String, String> ADMIN = createBasicHeader("admin", "secret");
   static final Map<String, String> ANONYMOUS = Map.of();
+
+  static final String WRAPPING_KEY = "5a".repeat(32);
 
   private static final String ADMIN_HASH = PasswordHash.create("secret", 1).format();
 
@@ -105,6 +114,29 @@ final class LocalCluster implements AutoCloseable {
     return directory.resolve("node" + nodeId).resolve("node.yaml");
   }
 
+  /** Returns the {@link FileText} of every file of the cluster in {@code directory}. */
+  static Map<Path, String> readAllFiles(Path directory) throws IOException {
+    Map<Path, String> texts = new TreeMap<>();
+    for (int nodeId = 0; Files.exists(directory.resolve("node" + nodeId)); nodeId++) {
+      Path nodeDirectory = directory.resolve("node" + nodeId);
+      try (Stream<Path> paths = Files.walk(nodeDirectory)) {
+        texts.putAll(FileText.readNodeFiles(nodeDirectory.resolve("node.yaml"), paths.toList()));
+      } catch (NoSuchFileException _) {
+        return readAllFiles(directory);
+      } catch (UncheckedIOException failure) {
+        if (failure.getCause() instanceof NoSuchFileException) {
+          return readAllFiles(directory);
+        }
+        throw failure;
+      }
+    }
+    return texts;
+  }
+
+  Path getKeyFile() {
+    return directory.resolve("encryption.key");
+  }
+
   int getHttpPort(int nodeId) {
     return portReservations.get(nodeId).getLocalPort();
   }
@@ -144,6 +176,7 @@ final class LocalCluster implements AutoCloseable {
             file.admin(),
             file.cluster(),
             file.security(),
+            file.encryption(),
             file.peerCluster(),
             tuning);
     nodes.add(Node.start(config, configFile.getParent(), haltCauses::add, () -> false));
@@ -250,6 +283,7 @@ final class LocalCluster implements AutoCloseable {
             node_id: %d
             http: {port: %d}
             admin: {user: admin, password_hash: "%s"}
+            encryption: {key_file: ../encryption.key}
             security:
               http_tls: {certificate_file: node.pem, key_file: node.key}
               cluster_tls: {certificate_file: node.pem, key_file: node.key, ca_file: ca.pem}
@@ -265,6 +299,7 @@ final class LocalCluster implements AutoCloseable {
     }
     Files.createDirectories(getConfigFile(nodeId).getParent());
     Files.writeString(getConfigFile(nodeId), yaml);
+    Files.writeString(getKeyFile(), WRAPPING_KEY);
   }
 
   /** A UDP socket with the same number keeps other test processes from selecting the port. */

@@ -1,16 +1,17 @@
 package io.purgedb.node;
 
 import static io.purgedb.node.LocalCluster.ADMIN;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.testing.FileText;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -125,7 +126,11 @@ final class ReplacedDirectoryTest {
   /** The cache file is absent for a moment while the node replaces it. */
   private static boolean hasRegisteredStore(Path data) throws IOException {
     try {
-      return Files.readString(data.resolve("metadata/cache"), ISO_8859_1).contains("_store/3/0");
+      Path cache = data.resolve("metadata/cache");
+      return FileText.readNodeFiles(
+              data.resolveSibling("node.yaml"), List.of(data.resolve("key.0"), cache))
+          .get(cache)
+          .contains("_store/3/0");
     } catch (NoSuchFileException _) {
       return false;
     }

@@ -6,20 +6,16 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.attachment.AttachmentUpload;
-import io.purgedb.testing.FileText;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,29 +124,21 @@ final class StalledUploadTest {
       cluster.startNodes().createDatabase("db");
       try (Socket upload = openSocket(cluster)) {
         upload.getOutputStream().write((head + "\r\n\r\n" + scan).getBytes(UTF_8));
-        while (!mayContainScan(directory)) {
+        while (!containsScan(directory)) {
           Thread.sleep(50);
         }
       }
 
-      while (mayContainScan(directory)) {
+      while (containsScan(directory)) {
         Thread.sleep(200);
       }
       assertThat(cluster.sendGet(0, ADMIN, "/db/visit").getStatus()).isEqualTo(404);
     }
   }
 
-  private static boolean mayContainScan(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.filter(Files::isRegularFile).toList()) {
-        if (FileText.decodeContent(Files.readAllBytes(path)).contains("qzscan")) {
-          return true;
-        }
-      }
-      return false;
-    } catch (NoSuchFileException | UncheckedIOException concurrentDeletion) {
-      return true;
-    }
+  private static boolean containsScan(Path directory) throws IOException {
+    return LocalCluster.readAllFiles(directory).values().stream()
+        .anyMatch(text -> text.contains("qzscan"));
   }
 
   private static void assertRefusedWithoutChunk(
@@ -159,7 +147,7 @@ final class StalledUploadTest {
       assertUploadIsRefused(cluster, head, body, selector);
     }
 
-    assertThat(mayContainScan(directory)).isFalse();
+    assertThat(containsScan(directory)).isFalse();
   }
 
   private static void assertUploadIsRefused(
@@ -250,7 +238,7 @@ final class StalledUploadTest {
           .contains("A purge of the document overlapped");
     }
 
-    assertThat(mayContainScan(directory)).isFalse();
+    assertThat(containsScan(directory)).isFalse();
   }
 
   /** Purges {@code purgedId} between the head and {@code body}, and returns the response. */
@@ -421,7 +409,7 @@ final class StalledUploadTest {
               .getOutputStream()
               .write((head + "\r\n" + scan.substring(0, scan.length() - 1)).getBytes(UTF_8));
           // With a rule, the retry stores no chunk before its last byte.
-          while (selector.isEmpty() && !mayContainScan(directory)) {
+          while (selector.isEmpty() && !containsScan(directory)) {
             Thread.sleep(50);
           }
           attempt.getOutputStream().write(scan.getBytes(UTF_8));

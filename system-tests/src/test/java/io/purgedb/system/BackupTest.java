@@ -130,7 +130,7 @@ class BackupTest extends BackupTestBase {
     cluster.restoreNodes();
     sendRequest("GET", "erased", null, 404);
     sendRequest("PUT", "recreated?new_edits=false", Map.of("_rev", firstRevision), 403);
-    waitUntilErased(List.of("PURGED-ATTACHMENT"));
+    waitUntilErased("recreated", List.of("PURGED-ATTACHMENT"));
     node.runCommand(0, "verify");
   }
 
@@ -172,7 +172,7 @@ class BackupTest extends BackupTestBase {
     sendRequest("GET", "_local/replication", null, 404);
     sendRequest("PUT", "visit?new_edits=false", deviceEdit, 403);
     assertThat(sendRequest("GET", receiptPath, null, 200)).isEqualTo(receipt);
-    waitUntilErased(List.of("ERASED-PATIENT"));
+    waitUntilErased("retained", List.of("ERASED-PATIENT"));
   }
 
   @Test

@@ -120,7 +120,10 @@ abstract class BackupTestBase {
     }
   }
 
-  void waitUntilErased(List<String> markers) {
+  /** {@code liveId} shows that the search can find a document. */
+  void waitUntilErased(String liveId, List<String> markers) {
+    assertThat(cluster.getNodes())
+        .anyMatch(each -> !each.getFiles().findFilesContaining(liveId).isEmpty());
     for (TestNode each : cluster.getNodes()) {
       Polling.waitUntil(
           "the erasure of " + markers + " on " + each,

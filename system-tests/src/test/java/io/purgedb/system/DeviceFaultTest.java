@@ -1,6 +1,5 @@
 package io.purgedb.system;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -104,17 +103,13 @@ class DeviceFaultTest {
       node.putDocument("/records/torn", Map.of("note", "QZTORN"));
       node.killProcess();
 
-      Map.Entry<Path, String> segment =
-          node.getFiles().readAllFiles().entrySet().stream()
-              .filter(file -> file.getValue().contains("QZTORN"))
-              .findFirst()
-              .orElseThrow();
-      byte[] content = segment.getValue().getBytes(ISO_8859_1);
-      int blockOffset = segment.getValue().indexOf("QZTORN") / BLOCK_BYTES * BLOCK_BYTES;
+      Path segment = node.getFiles().findFilesContaining("QZTORN").getFirst();
+      byte[] content = Files.readAllBytes(segment);
+      int blockOffset = node.getFiles().findOffset(segment, "QZTORN") / BLOCK_BYTES * BLOCK_BYTES;
       // A power loss during that commit would have prevented all later ones.
       Arrays.fill(content, blockOffset, content.length, (byte) 0);
       Arrays.fill(content, blockOffset, blockOffset + BLOCK_BYTES, (byte) 0x5A);
-      Files.write(segment.getKey(), content);
+      Files.write(segment, content);
       rebootMachine(cluster);
 
       node.sendRequest("GET", "/records/torn", null).expectStatus(404);

@@ -298,6 +298,9 @@ class LegalHoldApiTest extends ThreeNodeTestBase {
     JsonNode receipt = waitForState(receiptPath, "held");
     assertThat(receipt.required("purged_count").intValue()).isEqualTo(1);
     assertThat(receipt.required("legal_holds")).hasToString("[\"case\"]");
+    assertThat(cluster.getNodes())
+        .as("nodes whose files hold the held document")
+        .anyMatch(each -> !each.getFiles().findFilesContaining("qzheldid").isEmpty());
     assertNoFileContains("QZOTHER");
 
     node.runCommand(0, "restore", backup, "--replace");
@@ -351,11 +354,7 @@ class LegalHoldApiTest extends ThreeNodeTestBase {
 
   private void assertNoFileContains(String marker) {
     for (TestNode node : cluster.getNodes()) {
-      node.getFiles()
-          .readAllFiles()
-          .forEach(
-              (path, content) ->
-                  assertThat(content.contains(marker)).as("%s in %s", marker, path).isFalse());
+      assertThat(node.getFiles().findFilesContaining(marker)).as("files with " + marker).isEmpty();
     }
   }
 

@@ -19,6 +19,10 @@ class RemovedNodeTest {
       TestNode member = cluster.getNode(0);
       TestNode lost = cluster.getNode(2);
       String databaseName = TestDatabase.createDatabase(cluster).getName();
+      Polling.waitUntil(
+          "a file with the database's name",
+          () -> findDataFiles(lost, databaseName),
+          paths -> !paths.isEmpty());
       lost.killProcess();
       Polling.waitUntil(
           "the removal",
@@ -35,13 +39,14 @@ class RemovedNodeTest {
 
       Polling.waitUntil(
           "no file with the database's name",
-          () ->
-              lost.getFiles().readAllFiles().entrySet().stream()
-                  .filter(file -> file.getKey().toString().contains("data/"))
-                  .filter(file -> file.getValue().contains(databaseName))
-                  .map(Map.Entry::getKey)
-                  .toList(),
+          () -> findDataFiles(lost, databaseName),
           List::isEmpty);
     }
+  }
+
+  private static List<Path> findDataFiles(TestNode node, String text) {
+    return node.getFiles().findFilesContaining(text).stream()
+        .filter(path -> path.toString().contains("data/"))
+        .toList();
   }
 }

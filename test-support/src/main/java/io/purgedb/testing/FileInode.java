@@ -145,18 +145,13 @@ final class FileInode implements Inode {
     sync();
   }
 
-  /** {@code pattern} has one character for each byte. */
-  boolean contains(String pattern) {
-    return FileText.decodeContent(content, sizeBytes).contains(pattern);
-  }
-
-  /** Like {@link #contains}, for the content as of the last sync. */
-  boolean containsSynced(String pattern) {
+  /** Returns the content as of the last sync. */
+  byte[] getSyncedBytes() {
     byte[] synced =
         durableSectors.isEmpty() && unwrittenSectors.isEmpty() ? content : content.clone();
     copySectors(durableSectors, synced);
     copySectors(unwrittenSectors, synced);
-    return FileText.decodeContent(synced, durableSizeBytes).contains(pattern);
+    return Arrays.copyOf(synced, durableSizeBytes);
   }
 
   @Override

@@ -45,6 +45,10 @@ public final class Scheduler {
     return createProcess("process").createLoop();
   }
 
+  public long getSeed() {
+    return seed;
+  }
+
   /** Returns an independent random source that derives from the seed. */
   public SplittableRandom createRandom() {
     return random.split();

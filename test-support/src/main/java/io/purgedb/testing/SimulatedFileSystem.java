@@ -4,23 +4,28 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.purgedb.runtime.encryption.DirectoryEncryption;
+import io.purgedb.runtime.encryption.WrappingKey;
 import io.purgedb.runtime.io.DescriptorLimitException;
 import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.io.Marker;
-import io.purgedb.storage.log.FileHeader;
 import io.purgedb.testing.Inode.Directory;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +66,11 @@ public final class SimulatedFileSystem implements FileSystem {
 
   public static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
 
+  /** The largest text or compressed record that tests search across two segments. */
+  private static final int MAX_SPANNING_BYTES = 4096;
+
+  private static final List<WrappingKey> WRAPPING_KEYS = List.of(SimulatedEncryption.WRAPPING_KEY);
+
   final RandomGenerator random;
   private final Map<Path, Marker> markers = new HashMap<>();
   private DirectoryTree tree = new DirectoryTree(new Directory());
@@ -74,7 +84,7 @@ public final class SimulatedFileSystem implements FileSystem {
   private long errorOperationNumber = -1;
   private @Nullable Runnable onCrash;
   Runnable syncListener = () -> {};
-  private Consumer<FileInode> releaseListener = _ -> {};
+  private Consumer<Path> releaseListener = _ -> {};
   private @Nullable String overwriteLimitation;
   private boolean hasFlippedBit;
   private boolean isCrashed;
@@ -200,37 +210,54 @@ public final class SimulatedFileSystem implements FileSystem {
 
   /** Returns the absolute paths of all files in name order. */
   public List<Path> listAllFiles() {
-    return findFiles(_ -> true);
+    List<Path> paths = new ArrayList<>();
+    tree.forEachFile((path, _) -> paths.add(path));
+    return paths;
   }
 
   /** Returns the files whose content includes {@code text} in UTF-8. */
   public List<Path> findFilesContaining(String text) {
     String pattern = new String(text.getBytes(UTF_8), ISO_8859_1);
-    return findFiles(file -> file.contains(pattern));
+    Map<Path, String> texts = readAllTexts();
+    return listAllFiles().stream().filter(path -> texts.get(path).contains(pattern)).toList();
+  }
+
+  /** Returns the {@link FileText} of each file. */
+  public SortedMap<Path, String> readAllTexts() {
+    return decodeFiles(FileInode::getBytes, 0);
   }
 
   /**
    * Returns whether a file holds the ASCII string {@code text}, or adjacent segments of a log do.
    */
   public boolean containsText(String text) {
-    StringBuilder logs = new StringBuilder();
-    listAllFiles().stream()
-        .filter(path -> path.getFileName().toString().matches("[0-9a-f]{16}\\.segment"))
-        .sorted()
-        .map(path -> new String(readAllBytes(path), ISO_8859_1))
-        .forEach(
-            content ->
-                logs.append(
-                    content, Math.min(content.length(), FileHeader.SIZE_BYTES), content.length()));
-    return FileText.decodeContent(logs.toString().getBytes(ISO_8859_1)).contains(text)
-        || !findFilesContaining(text).isEmpty();
+    String pattern = new String(text.getBytes(UTF_8), ISO_8859_1);
+    return decodeFiles(FileInode::getBytes, MAX_SPANNING_BYTES).values().stream()
+        .anyMatch(content -> content.contains(pattern));
   }
 
   /** Returns whether some file held the ASCII string {@code text} at its last sync. */
   public boolean hasSyncedText(String text) {
-    return !findFiles(file -> file.containsSynced(text)).isEmpty();
+    return decodeFiles(FileInode::getSyncedBytes, 0).values().stream()
+        .anyMatch(content -> content.contains(text));
   }
 
+  /** Returns a file decrypted, with one character for each stored byte, to locate a text in it. */
+  public String readPlaintext(Path path) {
+    return FileText.decryptInPlace(readFiles(FileInode::getBytes), path, WRAPPING_KEYS);
+  }
+
+  /** Returns the offset at which the content of a file starts, after its key if it has one. */
+  public int getContentOffset(Path path) {
+    try {
+      boolean hasKey = DirectoryEncryption.hasFileKey(new ByteArrayInputStream(readAllBytes(path)));
+      return hasKey ? FileHandle.BLOCK_BYTES : 0;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns the stored bytes, which may be encrypted. */
   public byte[] readAllBytes(Path path) {
     return ((FileInode) requireNonNull(tree.find(path))).getBytes();
   }
@@ -283,8 +310,8 @@ public final class SimulatedFileSystem implements FileSystem {
    */
   public void setUnerasedReleaseListener(String text, Runnable listener) {
     releaseListener =
-        file -> {
-          if (file.containsSynced(text)) {
+        path -> {
+          if (decodeFiles(FileInode::getSyncedBytes, 0).get(path).contains(text)) {
             listener.run();
           }
         };
@@ -394,20 +421,20 @@ public final class SimulatedFileSystem implements FileSystem {
     return markers.computeIfAbsent(directory, _ -> new MemoryMarker(new long[Marker.FIELD_COUNT]));
   }
 
-  private List<Path> findFiles(Predicate<FileInode> predicate) {
-    List<Path> paths = new ArrayList<>();
-    tree.forEachFile(
-        (path, file) -> {
-          if (predicate.test(file)) {
-            paths.add(path);
-          }
-        });
-    return paths;
+  private SortedMap<Path, String> decodeFiles(
+      Function<FileInode, byte[]> reader, int overlapBytes) {
+    return FileText.decodeFiles(readFiles(reader), WRAPPING_KEYS, overlapBytes);
+  }
+
+  private Map<Path, byte[]> readFiles(Function<FileInode, byte[]> reader) {
+    Map<Path, byte[]> contents = new LinkedHashMap<>();
+    tree.forEachFile((path, file) -> contents.put(path, reader.apply(file)));
+    return contents;
   }
 
   private void reportRelease(Path path) {
-    if (tree.find(path) instanceof FileInode file) {
-      releaseListener.accept(file);
+    if (tree.find(path) instanceof FileInode) {
+      releaseListener.accept(path);
     }
   }
 

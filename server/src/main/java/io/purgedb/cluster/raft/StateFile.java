@@ -68,6 +68,9 @@ public final class StateFile<T> {
   private boolean isFailing;
   private @Nullable CompletableFuture<Void> closure;
 
+  /** Whether the stored value is plaintext. */
+  private volatile boolean isPlaintext;
+
   /** Used only by the write in progress. */
   private @Nullable AppendState<T> appendState;
 
@@ -90,6 +93,21 @@ public final class StateFile<T> {
     this.path = directory.resolve(name);
     this.atomicFile = AtomicFile.createErasing(fileSystem, path);
     this.codec = codec;
+    if (fileSystem.hasWrappingKey()) {
+      loop.execute(this::checkEncryption);
+    }
+  }
+
+  /** Rewrites a plaintext value once the file system encrypts. */
+  private void checkEncryption() {
+    if (closure != null) {
+      return;
+    }
+    if (!fileSystem.isEncrypting() || !isDurable()) {
+      loop.schedule(RETRY_DELAY_NANOS, this::checkEncryption);
+    } else if (isPlaintext) {
+      write(Objects.requireNonNull(newestValue));
+    }
   }
 
   /** Returns the stored value, which is durable, or null if the file is absent. Blocks. */
@@ -98,7 +116,9 @@ public final class StateFile<T> {
       return null;
     }
     ByteBuf content;
+    boolean isEncrypted;
     try (FileHandle file = fileSystem.open(path)) {
+      isEncrypted = file.isEncrypted();
       // An earlier process may have appended a change without syncing it.
       file.syncAndDropCache();
       byte[] bytes = new byte[Math.toIntExact(file.getSize())];
@@ -110,6 +130,8 @@ public final class StateFile<T> {
     for (ByteBuf change : bodies.subList(1, bodies.size())) {
       value = Objects.requireNonNull(changeCodec).applyChange(value, change);
     }
+    newestValue = value;
+    isPlaintext = !isEncrypted;
     return value;
   }
 
@@ -186,17 +208,27 @@ public final class StateFile<T> {
         previous != null && previous.sizeBytes() < previous.maxSizeBytes()
             ? Objects.requireNonNull(changeCodec).encodeChange(previous.value(), value)
             : null;
-    if (previous != null && change != null) {
-      ByteBuffer frame = StateFileFormat.encodeFrame(change);
-      long sizeBytes = previous.sizeBytes() + frame.remaining();
-      try (FileHandle file = fileSystem.open(path)) {
-        file.write(frame, previous.sizeBytes());
-        file.sync();
-      }
-      appendState = new AppendState<>(value, sizeBytes, previous.maxSizeBytes());
-    } else {
+    if (previous == null || change == null || !tryAppendChange(previous, change, value)) {
+      boolean isEncrypting = fileSystem.isEncrypting();
       replaceFile(value);
+      isPlaintext = !isEncrypting;
     }
+    return true;
+  }
+
+  /** Returns false instead of appending plaintext while the file system encrypts. */
+  private boolean tryAppendChange(AppendState<T> previous, byte[] change, T value)
+      throws IOException {
+    ByteBuffer frame = StateFileFormat.encodeFrame(change);
+    long sizeBytes = previous.sizeBytes() + frame.remaining();
+    try (FileHandle file = fileSystem.open(path)) {
+      if (fileSystem.isEncrypting() && !file.isEncrypted()) {
+        return false;
+      }
+      file.write(frame, previous.sizeBytes());
+      file.sync();
+    }
+    appendState = new AppendState<>(value, sizeBytes, previous.maxSizeBytes());
     return true;
   }
 

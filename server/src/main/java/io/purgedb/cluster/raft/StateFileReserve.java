@@ -15,8 +15,8 @@ public final class StateFileReserve {
   /** The reserve has this much beyond the largest file, and grows in steps of this size. */
   private static final long MARGIN_BYTES = 256 << 10;
 
-  /** Covers the last block of a file, and new blocks of its directory. */
-  private static final long OVERHEAD_BYTES = 4L * FileHandle.BLOCK_BYTES;
+  /** Covers the key and the last block of a file, and new blocks of its directory. */
+  private static final long OVERHEAD_BYTES = 5L * FileHandle.BLOCK_BYTES;
 
   private static final String FILE_NAME = "reserve";
 
@@ -26,7 +26,7 @@ public final class StateFileReserve {
   public static void createFile(FileSystem fileSystem, Path directory) throws IOException {
     try {
       fileSystem.createDirectories(directory);
-      fileSystem.open(directory.resolve(FILE_NAME)).close();
+      fileSystem.openRaw(directory.resolve(FILE_NAME)).close();
       fileSystem.syncDirectory(directory);
     } catch (DiskFullException _) {
       // The node must start on a full disk, and the next start repeats this.
@@ -42,7 +42,7 @@ public final class StateFileReserve {
       return;
     }
     long targetBytes = (1 + Math.ceilDiv(fileBytes, MARGIN_BYTES)) * MARGIN_BYTES;
-    try (FileHandle file = fileSystem.open(path)) {
+    try (FileHandle file = fileSystem.openRaw(path)) {
       if (file.getSize() < targetBytes) {
         // Each write is at the current end, because another file may release space meanwhile.
         while (file.getSize() < targetBytes) {
@@ -65,7 +65,7 @@ public final class StateFileReserve {
     if (!fileSystem.exists(path)) {
       return false;
     }
-    try (FileHandle file = fileSystem.open(path)) {
+    try (FileHandle file = fileSystem.openRaw(path)) {
       long sizeBytes = file.getSize();
       file.truncate(Math.max(0, sizeBytes - fileBytes - OVERHEAD_BYTES));
       file.sync();

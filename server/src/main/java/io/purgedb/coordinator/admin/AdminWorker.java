@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -141,6 +142,11 @@ public final class AdminWorker {
     rpc.register(ACCEPT_LOSS, this::acceptLoss);
     new DeclarationLock(parts.loop()).registerMethod(rpc);
     CopyVerification.registerMethods(parts);
+  }
+
+  /** {@code reporter} runs on the worker's loop. Thread-safe. */
+  public void setEncryptionReporter(Supplier<EncryptionReport> reporter) {
+    monitor.encryptionReporter = reporter::get;
   }
 
   void startMonitor() {

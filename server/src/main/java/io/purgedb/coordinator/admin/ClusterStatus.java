@@ -64,6 +64,7 @@ public record ClusterStatus(
       long logBytes,
       long indexBytes,
       long freeBytes,
+      @Nullable EncryptionReport encryption,
       boolean acceptsWrites) {
 
     public static Totals create(WorkerReport node) {
@@ -83,6 +84,7 @@ public record ClusterStatus(
           node.logBytes(),
           indexes.stream().mapToLong(CopyReport.Index::diskBytes).sum(),
           node.freeBytes(),
+          node.encryption(),
           node.acceptsWrites());
     }
   }

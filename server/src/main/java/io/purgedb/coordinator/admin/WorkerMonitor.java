@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Samples one worker, to know how long each condition has lasted, and creates its reports. */
@@ -41,6 +42,7 @@ final class WorkerMonitor {
   private Map<Stall, Long> stallStartMillis = new HashMap<>();
   private final Set<ShardId> shardsWithTasks = new TreeSet<>();
   private boolean hasSample;
+  volatile Supplier<@Nullable EncryptionReport> encryptionReporter = () -> null;
 
   WorkerMonitor(WorkerParts parts) {
     this.parts = parts;
@@ -119,6 +121,7 @@ final class WorkerMonitor {
         parts.replication().countShardsWithoutQuorum(),
         TimeUnit.NANOSECONDS.toSeconds(parts.indexes().getErasure().getErasureOverdueNanos()),
         parts.store().getScrubReadErrorCount(),
+        encryptionReporter.get(),
         convergence.getConvergence(parts.replication().getCatchUpRate()),
         copies,
         checkpoints,

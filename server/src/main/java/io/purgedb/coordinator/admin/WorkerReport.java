@@ -2,6 +2,7 @@ package io.purgedb.coordinator.admin;
 
 import io.purgedb.cluster.MetadataService;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param shardsWithoutQuorum the shards of which this node reaches no majority of the copies
  * @param erasureOverdueSeconds how long an index has exceeded the erasure deadline, or 0
  * @param scrubReadErrorCount the failed reads of the latest background verification
+ * @param encryption null without a wrapping key
  */
 public record WorkerReport(
     int node,
@@ -23,6 +25,7 @@ public record WorkerReport(
     int shardsWithoutQuorum,
     long erasureOverdueSeconds,
     int scrubReadErrorCount,
+    @Nullable EncryptionReport encryption,
     Convergence convergence,
     List<CopyReport> copies,
     List<CheckpointReport> checkpoints,
@@ -65,6 +68,11 @@ public record WorkerReport(
         parts.stream().mapToInt(WorkerReport::shardsWithoutQuorum).sum(),
         parts.stream().mapToLong(WorkerReport::erasureOverdueSeconds).max().orElseThrow(),
         parts.stream().mapToInt(WorkerReport::scrubReadErrorCount).sum(),
+        parts.stream()
+            .map(WorkerReport::encryption)
+            .filter(Objects::nonNull)
+            .reduce(EncryptionReport::combineWith)
+            .orElse(null),
         Convergence.combine(parts.stream().map(WorkerReport::convergence).toList()),
         parts.stream().flatMap(part -> part.copies().stream()).toList(),
         parts.stream().flatMap(part -> part.checkpoints().stream()).toList(),

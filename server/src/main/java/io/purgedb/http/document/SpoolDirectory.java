@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.encryption.StreamCipher;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -15,15 +16,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import javax.crypto.Cipher;
-import javax.crypto.CipherInputStream;
-import javax.crypto.spec.IvParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Holds large request bodies and query results in unlinked files. Each is encrypted with a key that
@@ -32,8 +27,6 @@ import javax.crypto.spec.SecretKeySpec;
 public final class SpoolDirectory {
   private static final long MAX_TOTAL_BYTES = 8L << 30;
   private static final long MIN_SPARE_BYTES = 64 << 20;
-  private static final int KEY_SIZE_BYTES = 32;
-  private static final int BLOCK_SIZE_BYTES = 16;
   private static final int READ_BUFFER_BYTES = 64 << 10;
 
   private final SecureRandom random = new SecureRandom();
@@ -64,14 +57,14 @@ public final class SpoolDirectory {
 
   /** A file that is written once and then read. Its methods block. Not thread-safe. */
   final class SpoolFile implements Closeable {
-    private final byte[] key = new byte[KEY_SIZE_BYTES];
-    private final Cipher encryption;
+    private final StreamCipher cipher;
     private final FileChannel channel;
     private long sizeBytes;
 
     private SpoolFile() throws IOException {
+      byte[] key = new byte[StreamCipher.KEY_BYTES];
       random.nextBytes(key);
-      encryption = createCipher(Cipher.ENCRYPT_MODE, 0);
+      cipher = new StreamCipher(key);
       channel =
           FileChannel.open(
               path.resolve("spool-" + UUID.randomUUID()), CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
@@ -83,13 +76,15 @@ public final class SpoolDirectory {
 
     /** Throws status 503 if all files would exceed their limit, or half of the free space. */
     void appendBytes(byte[] bytes, int length) {
+      byte[] ciphertext = new byte[length];
+      cipher.transformCopy(StreamCipher.FILE_NONCE, sizeBytes, bytes, 0, ciphertext, 0, length);
       sizeBytes += length;
       if (totalBytes.addAndGet(length) > computeLimitBytes()) {
         throw DatabaseException.createUnavailable(
             "The node's disk space for request bodies is in use.");
       }
       try {
-        Channels.newOutputStream(channel).write(encryption.update(bytes, 0, length));
+        Channels.newOutputStream(channel).write(ciphertext);
       } catch (IOException exception) {
         throw createIoError(exception);
       }
@@ -97,46 +92,26 @@ public final class SpoolDirectory {
 
     /** Returns the content from {@code offset}. The stream is valid until the next call. */
     InputStream readFrom(long offset) throws IOException {
-      InputStream input =
-          new CipherInputStream(
-              new BufferedInputStream(
-                  Channels.newInputStream(channel.position(0)), READ_BUFFER_BYTES),
-              createCipher(Cipher.DECRYPT_MODE, 0));
-      input.skipNBytes(offset);
-      return input;
+      InputStream ciphertext = Channels.newInputStream(channel.position(offset));
+      return new BufferedInputStream(cipher.decryptStream(ciphertext, offset), READ_BUFFER_BYTES);
     }
 
     /** Returns {@code length} bytes from {@code offset}. More may be appended afterwards. */
     byte[] readBytes(long offset, int length) throws IOException {
-      int skippedBytes = (int) (offset % BLOCK_SIZE_BYTES);
-      ByteBuffer buffer = ByteBuffer.allocate(skippedBytes + length);
+      ByteBuffer buffer = ByteBuffer.allocate(length);
       while (buffer.hasRemaining()) {
-        if (channel.read(buffer, offset - skippedBytes + buffer.position()) < 0) {
+        if (channel.read(buffer, offset + buffer.position()) < 0) {
           throw new EOFException("the spool ends before offset " + (offset + length));
         }
       }
-      byte[] blocks =
-          createCipher(Cipher.DECRYPT_MODE, offset / BLOCK_SIZE_BYTES).update(buffer.array());
-      return Arrays.copyOfRange(blocks, skippedBytes, blocks.length);
+      cipher.transformInPlace(StreamCipher.FILE_NONCE, offset, buffer.array(), 0, length);
+      return buffer.array();
     }
 
     @Override
     public void close() throws IOException {
       totalBytes.addAndGet(-sizeBytes);
       channel.close();
-    }
-
-    /** The key encrypts one stream, so the counter may start at 0. */
-    private Cipher createCipher(int mode, long blockIndex) {
-      byte[] counter =
-          ByteBuffer.allocate(BLOCK_SIZE_BYTES).putLong(Long.BYTES, blockIndex).array();
-      try {
-        Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
-        cipher.init(mode, new SecretKeySpec(key, "AES"), new IvParameterSpec(counter));
-        return cipher;
-      } catch (GeneralSecurityException exception) {
-        throw new IllegalStateException("AES/CTR is unavailable", exception);
-      }
     }
   }
 }

@@ -104,6 +104,9 @@ final class SegmentFiles {
 
   CompletableFuture<Segment> buildSegment(SegmentBuilder builder, int documentCount) {
     Path path = directory.getSegmentPath(nextSegmentNumber++);
+    if (resources.fileSystem.isEncrypting()) {
+      releasedPaths.addAll(spareFiles.removeAll());
+    }
     Path sparePath = spareFiles.takeFile(documentCount);
     CompletableFuture<Segment> build =
         trackTask(
@@ -166,7 +169,10 @@ final class SegmentFiles {
 
   void releaseSegment(Segment segment) {
     releasedPaths.add(segment.path);
-    spareFiles.offerFile(segment, committedBytes);
+    // The destruction of a key needs no zeros, and a key must not encrypt a second content.
+    if (!resources.fileSystem.isEncrypting()) {
+      spareFiles.offerFile(segment, committedBytes);
+    }
   }
 
   /** Completes when the next commit will erase the content of all segments released so far. */

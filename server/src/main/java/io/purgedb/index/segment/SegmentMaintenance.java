@@ -215,8 +215,12 @@ final class SegmentMaintenance {
     boolean isQueried =
         recentQueryCount >= MIN_FREQUENT_QUERY_COUNT
             || parts.members.values().stream().anyMatch(IndexMember::isQueried);
-    return MergePolicy.selectInputs(
-        parts.segments, resources.config.mergeFactor() * (isQueried ? 1 : 2));
+    List<Segment> inputs =
+        MergePolicy.selectInputs(
+            parts.segments, resources.config.mergeFactor() * (isQueried ? 1 : 2));
+    return inputs.isEmpty() && resources.fileSystem.isEncrypting()
+        ? parts.segments.stream().filter(each -> !each.file.isEncrypted()).limit(1).toList()
+        : inputs;
   }
 
   private CompletableFuture<Void> rewriteParts(List<? extends IndexPart> inputs) {

@@ -15,13 +15,16 @@ public final class FileEraser {
 
   private FileEraser() {}
 
-  /** Overwrites {@code path} durably and deletes it, if it exists. Blocks. */
+  /** Durably overwrites {@code path} or its key, and deletes it, if it exists. Blocks. */
   public static void eraseFile(FileSystem fileSystem, Path path) throws IOException {
     if (!fileSystem.exists(path)) {
       return;
     }
-    try (FileHandle file = fileSystem.open(path)) {
-      zeroAndShrink(file, 0);
+    try (FileHandle file = fileSystem.openRaw(path)) {
+      if (!fileSystem.tryDestroyKey(file)) {
+        writeZeros(file, 0);
+      }
+      shrinkFile(file, 0);
     } catch (DiskFullException _) {
       // Only a copy-on-write file system needs space to overwrite, and there it erases nothing.
     }
@@ -34,21 +37,25 @@ public final class FileEraser {
    */
   public static void eraseTail(FileHandle file, long newSizeBytes) throws IOException {
     if (file.getSize() > newSizeBytes) {
-      zeroAndShrink(file, newSizeBytes);
+      writeZeros(file, newSizeBytes);
+      shrinkFile(file, newSizeBytes);
       file.truncate(newSizeBytes);
     }
   }
 
-  /**
-   * Durably zeroes {@code file} from {@code startOffset}, and frees all but one step of that range.
-   */
-  private static void zeroAndShrink(FileHandle file, long startOffset) throws IOException {
+  private static void writeZeros(FileHandle file, long startOffset) throws IOException {
     long sizeBytes = file.getSize();
     for (long offset = startOffset; offset < sizeBytes; offset += ZEROS_PER_WRITE_BYTES) {
       file.write(ZEROS.slice(0, (int) Math.min(ZEROS_PER_WRITE_BYTES, sizeBytes - offset)), offset);
     }
     file.sync();
-    for (long end = sizeBytes - RELEASE_STEP_BYTES; end > startOffset; end -= RELEASE_STEP_BYTES) {
+  }
+
+  /** Frees all but one step of the range from {@code startOffset}. */
+  private static void shrinkFile(FileHandle file, long startOffset) throws IOException {
+    for (long end = file.getSize() - RELEASE_STEP_BYTES;
+        end > startOffset;
+        end -= RELEASE_STEP_BYTES) {
       file.truncate(end);
       file.sync();
     }

@@ -93,6 +93,11 @@ public interface FileHandle extends Closeable {
    */
   void syncAndDropCache() throws IOException;
 
+  /** Returns whether the content is encrypted under a key of its own. */
+  default boolean isEncrypted() {
+    return false;
+  }
+
   long getSize() throws IOException;
 
   void truncate(long sizeBytes) throws IOException;

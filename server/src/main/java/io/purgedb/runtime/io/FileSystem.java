@@ -23,6 +23,30 @@ public interface FileSystem {
     return open(path);
   }
 
+  /** Like {@link #open}, for the bytes as the device holds them, without encryption. */
+  default FileHandle openRaw(Path path) throws IOException {
+    return open(path);
+  }
+
+  /** Returns whether {@link #isEncrypting} is true or may become so. Never blocks. */
+  default boolean hasWrappingKey() {
+    return false;
+  }
+
+  /** Returns whether a file that is empty when it is opened will be encrypted. Never blocks. */
+  default boolean isEncrypting() {
+    return false;
+  }
+
+  /**
+   * Durably overwrites the key of {@code rawFile}, a result of {@link #openRaw}, in place.
+   *
+   * @return false if the file has no key, so that only zeros erase it
+   */
+  default boolean tryDestroyKey(FileHandle rawFile) throws IOException {
+    return false;
+  }
+
   boolean exists(Path path) throws IOException;
 
   /** Returns a nonzero id of a file that survives a rename and a reboot, and differs in a copy. */

@@ -48,6 +48,7 @@ final class ReopeningFileHandle implements FileHandle {
   private final SyncOutcomes syncOutcomes = new SyncOutcomes();
   private volatile Path path;
   private volatile boolean isClosed;
+  private volatile boolean isEncrypted;
   private @Nullable FileHandle descriptor;
   private boolean wasUsed;
   private int leaseCount;
@@ -191,6 +192,11 @@ final class ReopeningFileHandle implements FileHandle {
   }
 
   @Override
+  public boolean isEncrypted() {
+    return isEncrypted;
+  }
+
+  @Override
   public long getSize() throws IOException {
     try (Lease lease = acquireLease()) {
       return lease.file.getSize();
@@ -221,6 +227,7 @@ final class ReopeningFileHandle implements FileHandle {
         mappedBytes == NOT_MAPPED
             ? fileSystem.delegate.open(path)
             : fileSystem.delegate.openMapped(path, mappedBytes);
+    isEncrypted = file.isEncrypted();
     synchronized (this) {
       descriptor = file;
       wasUsed = true;

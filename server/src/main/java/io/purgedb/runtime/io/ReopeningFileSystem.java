@@ -7,15 +7,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the descriptors of its open files. It closes those of files that were not used recently
  * and have no unsynced write, and a later blocking call opens them again. An open file may be
  * renamed only through this instance, and only if it has one handle.
  */
-public final class ReopeningFileSystem implements FileSystem {
-  final FileSystem delegate;
+public final class ReopeningFileSystem extends ForwardingFileSystem {
   final BadBlocks badBlocks;
   private final int maxOpenCount;
   private final Map<Path, ReopeningFileHandle> filesByPath = new HashMap<>();
@@ -24,7 +22,7 @@ public final class ReopeningFileSystem implements FileSystem {
   private final SequencedSet<ReopeningFileHandle> openFiles = new LinkedHashSet<>();
 
   public ReopeningFileSystem(FileSystem delegate, int maxOpenCount, BadBlocks badBlocks) {
-    this.delegate = delegate;
+    super(delegate);
     this.maxOpenCount = maxOpenCount;
     this.badBlocks = badBlocks;
   }
@@ -94,11 +92,6 @@ public final class ReopeningFileSystem implements FileSystem {
     }
   }
 
-  @Override
-  public boolean hasFreeDescriptor() throws IOException {
-    return delegate.hasFreeDescriptor();
-  }
-
   private synchronized int getOpenCount() {
     return openFiles.size();
   }
@@ -118,24 +111,9 @@ public final class ReopeningFileSystem implements FileSystem {
   }
 
   @Override
-  public boolean exists(Path path) throws IOException {
-    return delegate.exists(path);
-  }
-
-  @Override
-  public long getFileId(Path path) throws IOException {
-    return delegate.getFileId(path);
-  }
-
-  @Override
   public List<Path> list(Path directory) throws IOException {
     freeDescriptor();
     return delegate.list(directory);
-  }
-
-  @Override
-  public void createDirectories(Path directory) throws IOException {
-    delegate.createDirectories(directory);
   }
 
   @Override
@@ -148,20 +126,5 @@ public final class ReopeningFileSystem implements FileSystem {
   public void syncDirectory(Path directory) throws IOException {
     freeDescriptor();
     delegate.syncDirectory(directory);
-  }
-
-  @Override
-  public long getFreeBytes(Path directory) throws IOException {
-    return delegate.getFreeBytes(directory);
-  }
-
-  @Override
-  public @Nullable String findOverwriteLimitation(Path directory) throws IOException {
-    return delegate.findOverwriteLimitation(directory);
-  }
-
-  @Override
-  public Marker openMarker(Path directory) throws IOException {
-    return delegate.openMarker(directory);
   }
 }

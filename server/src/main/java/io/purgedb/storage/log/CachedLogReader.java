@@ -23,7 +23,7 @@ final class CachedLogReader {
       return null;
     }
     LogRecord record =
-        RecordFormat.parseIntact(readBuffer, 0, sizeBytes, position, files.getSalt());
+        RecordFormat.parseIntact(readBuffer, 0, sizeBytes, position, files.getView());
     // Only a blocking read tells damage from an I/O error.
     return record.type() == RecordType.GAP ? null : record;
   }
@@ -38,7 +38,8 @@ final class CachedLogReader {
     int offset = 0;
     while (offset < length && records.size() < maxCount) {
       LogRecord record =
-          RecordFormat.parseUnverified(scanBuffer, offset, length - offset, position + offset);
+          RecordFormat.parseUnverified(
+              scanBuffer, offset, length - offset, position + offset, files.getEncryption());
       if (record == null
           || record.endPosition() > position + length
           || !RecordFormat.hasValidHeader(record, files.getSalt())) {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public record FileHeader(long salt, long startPosition, long durablePosition) {
   public static final int SIZE_BYTES = 36;
 
+  static final int START_POSITION_OFFSET = 16;
+
   private static final int MAGIC = 0x50474442;
 
   /**

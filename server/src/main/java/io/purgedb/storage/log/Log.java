@@ -8,6 +8,8 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.runtime.encryption.DirectoryEncryption;
+import io.purgedb.runtime.encryption.StreamCipher;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.UnreadableRecords;
@@ -61,6 +63,9 @@ public final class Log {
   private Batch closedBatch = new Batch();
   private Runnable commitListener = () -> {};
   private CompletableFuture<Void> commitPermit = CompletableFuture.completedFuture(null);
+  private @Nullable StreamCipher cipher;
+  private long nonce;
+  private boolean hasAppendedPlaintext;
   private long appendedRecordCount;
   private long syncedPosition;
   private long sealedPosition;
@@ -174,8 +179,20 @@ public final class Log {
       // Without the margin, the header and the commit record would cause a second copy.
       buffer.ensureWritable(Math.max(buffer.capacity(), payload.readableBytes() / 16 * 17));
     }
+    // The padding of a commit record stays zero, which a header file omits.
+    StreamCipher recordCipher = type == RecordType.COMMIT ? null : findCipher();
     RecordFormat.writeRecord(
-        buffer, files.getSalt(), position, type, previousPosition, metadata, payload);
+        buffer,
+        files.getSalt(),
+        position,
+        type,
+        previousPosition,
+        metadata,
+        payload,
+        recordCipher,
+        nonce);
+    hasAppendedPlaintext |=
+        recordCipher == null && type != RecordType.COMMIT && type != RecordType.STATE;
     openBatch.recordCount++;
     if (loop.getWorkClass() != WorkClass.MAINTENANCE) {
       openBatch.foregroundRecordCount++;
@@ -183,6 +200,20 @@ public final class Log {
     appendedRecordCount++;
     scheduleCommit();
     return position;
+  }
+
+  private @Nullable StreamCipher findCipher() {
+    DirectoryEncryption encryption = files.getEncryption();
+    if (cipher == null && encryption.isEncrypting()) {
+      nonce = encryption.createLogNonce();
+      cipher = encryption.getLogCipher(nonce);
+    }
+    return cipher;
+  }
+
+  /** Returns whether a record of a document was appended in plaintext since the log was opened. */
+  public boolean hasAppendedPlaintext() {
+    return hasAppendedPlaintext;
   }
 
   /** Completes when the bytes before {@code position} are durable and the marker covers them. */
@@ -232,7 +263,7 @@ public final class Log {
           (int) (position - batch.position),
           sizeBytes,
           position,
-          files.getSalt());
+          files.getView());
     }
     return cachedReader.tryRead(position, sizeBytes);
   }
@@ -301,8 +332,7 @@ public final class Log {
     for (int index = 0; index < positions.length; index++) {
       if (records[index] == null) {
         byte[] bytes = view.read(positions[index], sizes[index]);
-        records[index] =
-            RecordFormat.parseIntact(bytes, 0, bytes.length, positions[index], view.salt);
+        records[index] = RecordFormat.parseIntact(bytes, 0, bytes.length, positions[index], view);
       }
     }
     return Arrays.asList(records);

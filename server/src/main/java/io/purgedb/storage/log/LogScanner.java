@@ -75,7 +75,8 @@ public final class LogScanner {
       return null;
     }
     int offset = loadWindow(position, prefixBytes);
-    LogRecord record = RecordFormat.parseUnverified(window, offset, prefixBytes, position);
+    LogRecord record =
+        RecordFormat.parseUnverified(window, offset, prefixBytes, position, view.encryption);
     if (record == null
         || record.headerSizeBytes() > maxHeaderBytes
         || record.endPosition() > limitPosition) {
@@ -89,7 +90,7 @@ public final class LogScanner {
     long position = fromPosition;
     while (position < limitPosition) {
       int offset = loadWindow(position, 1);
-      while (offset < window.length && !RecordFormat.isTypeCode(window[offset])) {
+      while (offset < window.length && !RecordFormat.isStartCode(window[offset])) {
         offset++;
       }
       position = windowPosition + offset;

@@ -2,6 +2,7 @@ package io.purgedb.storage.log;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.encryption.DirectoryEncryption;
 import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileHandle;
@@ -83,7 +84,12 @@ public final class LogSegmentFiles {
   private long freeBytes;
 
   /** Opens the files in {@code directory}, or creates an empty log. Blocks. */
-  public LogSegmentFiles(EventLoop loop, FileSystem fileSystem, Path directory, StoreConfig config)
+  public LogSegmentFiles(
+      EventLoop loop,
+      FileSystem fileSystem,
+      DirectoryEncryption encryption,
+      Path directory,
+      StoreConfig config)
       throws IOException {
     this.loop = loop;
     this.fileSystem = fileSystem;
@@ -105,7 +111,9 @@ public final class LogSegmentFiles {
     }
     headerAtOpen =
         header != null ? header : new FileHeader(loop.getRandom().nextLong(), FIRST_POSITION, 0);
-    segments = new SegmentList(openSegments, headerAtOpen.salt(), headerAtOpen.startPosition());
+    segments =
+        new SegmentList(
+            openSegments, headerAtOpen.salt(), encryption, headerAtOpen.startPosition());
     wiper = new SegmentWiper(this, segments, segmentDirectory, tasks);
     hasMissingSegment = !segments.isContiguous(manifest.readAllocatedPosition());
     freeBytes = fileSystem.getFreeBytes(directory);
@@ -134,6 +142,10 @@ public final class LogSegmentFiles {
   /** Returns the current segments. After start-up, blocking calls need {@link #call}. */
   public SegmentView getView() {
     return segments.getView();
+  }
+
+  public DirectoryEncryption getEncryption() {
+    return getView().encryption;
   }
 
   public long getSalt() {

@@ -3,6 +3,8 @@ package io.purgedb.storage.log;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Checksums;
 import io.purgedb.model.Encoding;
+import io.purgedb.runtime.encryption.DirectoryEncryption;
+import io.purgedb.runtime.encryption.StreamCipher;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -13,10 +15,12 @@ import org.jspecify.annotations.Nullable;
  * The framing of a log record. Its version is that of the segment file.
  *
  * <pre>
+ * byte     0xF7 if the record is encrypted; otherwise absent
  * byte     {@link RecordType} code, a value that UTF-8 text never contains
  * varint   metadata size
  * varint   payload size
  * varint   distance to the superseded record, or 0
+ * long     nonce, if the record is encrypted
  * bytes    metadata
  * int      CRC32C of the above, XOR a hash of the log's salt and the record's position
  * bytes    payload
@@ -24,12 +28,17 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Erasure overwrites the last two fields and never the header, so zeros do not end a replay.
+ *
+ * <p>Encryption covers the metadata and the payload, at the offsets that are their log positions.
+ * The checksums are those of the ciphertext, so they can be verified without a key.
  */
 public final class RecordFormat {
   public static final int CHECKSUM_BYTES = Integer.BYTES;
 
-  /** The largest size of the fields before the metadata. */
-  static final int MAX_PREFIX_BYTES = 1 + 5 + 5 + 10;
+  /** The largest size of the fields before the nonce or the metadata. */
+  static final int MAX_PREFIX_BYTES = 1 + 1 + 5 + 5 + 10;
+
+  static final byte ENCRYPTED_CODE = (byte) 0xF7;
 
   private static final int MAX_FIELD_BYTES = 1 << 29;
   private static final VarHandle INT_VIEW =
@@ -51,7 +60,11 @@ public final class RecordFormat {
         == (Checksums.computeCrc32c(bytes, offset, length) ^ mask);
   }
 
-  /** Appends a record to the heap buffer {@code target}, consuming both source buffers. */
+  /**
+   * Appends a record to the heap buffer {@code target}, consuming both source buffers.
+   *
+   * @param cipher encrypts the record with {@code nonce}, unless it is null
+   */
   static void writeRecord(
       ByteBuf target,
       long salt,
@@ -59,22 +72,40 @@ public final class RecordFormat {
       RecordType type,
       long previousPosition,
       ByteBuf metadata,
-      ByteBuf payload) {
+      ByteBuf payload,
+      @Nullable StreamCipher cipher,
+      long nonce) {
     if (Math.max(metadata.readableBytes(), payload.readableBytes()) > MAX_FIELD_BYTES) {
       throw new IllegalArgumentException("a record field exceeds " + MAX_FIELD_BYTES + " bytes");
     }
     int startIndex = target.writerIndex();
+    if (cipher != null) {
+      target.writeByte(ENCRYPTED_CODE);
+    }
     target.writeByte(type.code);
     Encoding.writeVarLong(target, metadata.readableBytes());
     Encoding.writeVarLong(target, payload.readableBytes());
     Encoding.writeVarLong(
         target, previousPosition == LogRecord.NO_POSITION ? 0 : position - previousPosition);
-    target.writeBytes(metadata);
+    if (cipher != null) {
+      target.writeLong(nonce);
+    }
+    appendField(target, metadata, cipher, nonce, position + target.writerIndex() - startIndex);
     appendChecksum(target, startIndex, computeMask(salt, position));
     if (payload.isReadable()) {
       int payloadIndex = target.writerIndex();
-      target.writeBytes(payload);
+      appendField(target, payload, cipher, nonce, position + payloadIndex - startIndex);
       appendChecksum(target, payloadIndex, 0);
+    }
+  }
+
+  private static void appendField(
+      ByteBuf target, ByteBuf field, @Nullable StreamCipher cipher, long nonce, long position) {
+    int index = target.arrayOffset() + target.writerIndex();
+    int length = field.readableBytes();
+    target.writeBytes(field);
+    if (cipher != null) {
+      cipher.transformInPlace(nonce, position, target.array(), index, length);
     }
   }
 
@@ -85,40 +116,50 @@ public final class RecordFormat {
     return 1 + sizeFieldBytes + 1 + 1 + metadataBytes + CHECKSUM_BYTES;
   }
 
-  static boolean isTypeCode(byte code) {
+  /** Returns whether a record can start with {@code code}. */
+  static boolean isStartCode(byte code) {
+    return code == ENCRYPTED_CODE || isTypeCode(code);
+  }
+
+  private static boolean isTypeCode(byte code) {
     return code >= RecordType.COMMIT.code && code <= RecordType.PAGE.code;
   }
 
   /**
    * Decodes the prefix at {@code offset} without verifying it, or returns null if it is invalid.
    */
-  static @Nullable LogRecord parseUnverified(byte[] bytes, int offset, int length, long position) {
-    if (length == 0 || !isTypeCode(bytes[offset])) {
+  static @Nullable LogRecord parseUnverified(
+      byte[] bytes, int offset, int length, long position, DirectoryEncryption encryption) {
+    boolean isEncrypted = length > 1 && bytes[offset] == ENCRYPTED_CODE;
+    int typeOffset = isEncrypted ? offset + 1 : offset;
+    if (length == 0 || !isTypeCode(bytes[typeOffset])) {
       return null;
     }
     int limit = offset + Math.min(length, MAX_PREFIX_BYTES);
-    int payloadSizeOffset = Encoding.skipVarLong(bytes, offset + 1, limit);
+    int payloadSizeOffset = Encoding.skipVarLong(bytes, typeOffset + 1, limit);
     int distanceOffset = Encoding.skipVarLong(bytes, payloadSizeOffset, limit);
-    int metadataOffset = Encoding.skipVarLong(bytes, distanceOffset, limit);
-    if (metadataOffset > limit) {
+    int prefixEndOffset = Encoding.skipVarLong(bytes, distanceOffset, limit);
+    if (prefixEndOffset > limit) {
       return null;
     }
-    long metadataSize = Encoding.readVarLong(bytes, offset + 1);
+    long metadataSize = Encoding.readVarLong(bytes, typeOffset + 1);
     long payloadSize = Encoding.readVarLong(bytes, payloadSizeOffset);
     long distance = Encoding.readVarLong(bytes, distanceOffset);
     if ((metadataSize | payloadSize) < 0 || Math.max(metadataSize, payloadSize) > MAX_FIELD_BYTES) {
       return null;
     }
+    int metadataOffset = isEncrypted ? prefixEndOffset + Long.BYTES : prefixEndOffset;
     int headerSize = metadataOffset - offset + (int) metadataSize + CHECKSUM_BYTES;
     return new LogRecord(
-        TYPES[bytes[offset] - RecordType.COMMIT.code],
+        TYPES[bytes[typeOffset] - RecordType.COMMIT.code],
         position,
         position + headerSize + (payloadSize == 0 ? 0 : payloadSize + CHECKSUM_BYTES),
         distance == 0 ? LogRecord.NO_POSITION : position - distance,
         bytes,
         offset,
         headerSize,
-        (int) metadataSize);
+        (int) metadataSize,
+        isEncrypted ? encryption : null);
   }
 
   static boolean hasValidHeader(LogRecord record, long salt) {
@@ -135,11 +176,12 @@ public final class RecordFormat {
   }
 
   /** Returns the intact record of exactly {@code sizeBytes} at {@code offset}, or a gap. */
-  static LogRecord parseIntact(byte[] bytes, int offset, int sizeBytes, long position, long salt) {
-    LogRecord record = parseUnverified(bytes, offset, sizeBytes, position);
+  static LogRecord parseIntact(
+      byte[] bytes, int offset, int sizeBytes, long position, SegmentView view) {
+    LogRecord record = parseUnverified(bytes, offset, sizeBytes, position, view.encryption);
     return record != null
             && record.endPosition() == position + sizeBytes
-            && hasValidHeader(record, salt)
+            && hasValidHeader(record, view.salt)
             && record.isIntact()
         ? record
         : LogRecord.createGap(position, position + sizeBytes);

@@ -1,5 +1,6 @@
 package io.purgedb.storage.log;
 
+import io.purgedb.runtime.encryption.DirectoryEncryption;
 import io.purgedb.runtime.io.FileHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ final class SegmentList {
   final OverwriteFence retiredFence = new OverwriteFence();
 
   private final long salt;
+  private final DirectoryEncryption encryption;
   private final List<LogSegment> segments;
 
   /** These two lists have those that may hold records, whether or not their files are reused. */
@@ -37,11 +39,13 @@ final class SegmentList {
   private long strippedBytes;
   private long sizeBytes;
 
-  SegmentList(List<LogSegment> segments, long salt, long startPosition) {
+  SegmentList(
+      List<LogSegment> segments, long salt, DirectoryEncryption encryption, long startPosition) {
     this.segments = new ArrayList<>(segments);
     this.salt = salt;
+    this.encryption = encryption;
     this.startPosition = startPosition;
-    view = new SegmentView(segments, 0, List.of(), retiredFence, salt);
+    view = new SegmentView(segments, 0, List.of(), retiredFence, salt, encryption);
   }
 
   SegmentView getView() {
@@ -245,7 +249,8 @@ final class SegmentList {
     List<LogSegment> allSegments = new ArrayList<>(retiredSegments);
     allSegments.addAll(segments);
     view =
-        new SegmentView(allSegments, retiredSegments.size(), replacedSegments, retiredFence, salt);
+        new SegmentView(
+            allSegments, retiredSegments.size(), replacedSegments, retiredFence, salt, encryption);
     largestCapacityBytes = 0;
     strippedBytes = 0;
     sizeBytes = 0;

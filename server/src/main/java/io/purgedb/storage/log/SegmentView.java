@@ -1,5 +1,6 @@
 package io.purgedb.storage.log;
 
+import io.purgedb.runtime.encryption.DirectoryEncryption;
 import io.purgedb.runtime.io.FileHandle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -93,6 +94,7 @@ public final class SegmentView {
 
   final List<LogSegment> segments;
   final long salt;
+  final DirectoryEncryption encryption;
   private final int retiredCount;
   private final List<FencedSegment> replacedSegments;
   private final OverwriteFence fence;
@@ -108,12 +110,14 @@ public final class SegmentView {
       int retiredCount,
       List<FencedSegment> replacedSegments,
       OverwriteFence fence,
-      long salt) {
+      long salt,
+      DirectoryEncryption encryption) {
     this.replacedSegments = List.copyOf(replacedSegments);
     this.retiredCount = retiredCount;
     this.fence = fence;
     this.segments = List.copyOf(segments);
     this.salt = salt;
+    this.encryption = encryption;
     this.basePositions = segments.stream().mapToLong(LogSegment::basePosition).toArray();
     long spanBytes = segments.isEmpty() ? 0 : getEndPosition() - basePositions[0];
     this.bucketIndexes = new int[BUCKETS_PER_SEGMENT * segments.size() + 1];

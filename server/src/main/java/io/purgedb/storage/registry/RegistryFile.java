@@ -78,6 +78,10 @@ public final class RegistryFile implements Closeable {
     return descriptor;
   }
 
+  public boolean isEncrypted() {
+    return file.isEncrypted();
+  }
+
   public int getPageCount() {
     return pageCount;
   }

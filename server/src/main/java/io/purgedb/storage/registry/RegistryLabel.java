@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record RegistryLabel(
     int shardHandle, long firstSequence, RegistryFile.Descriptor descriptor) {
   private static final int CONTENT_BYTES = 2 * Integer.BYTES + 3 * Long.BYTES;
-  private static final int SIZE_BYTES = CONTENT_BYTES + RecordFormat.CHECKSUM_BYTES;
+  static final int SIZE_BYTES = CONTENT_BYTES + RecordFormat.CHECKSUM_BYTES;
 
   /** Returns the label of {@code file}, or null if it is missing or damaged. */
   public static @Nullable RegistryLabel read(FileHandle file) throws IOException {

@@ -24,10 +24,13 @@ import java.util.List;
 public final class RegistryWriter {
   private static final int WRITE_BYTES = 256 << 10;
 
+  /** These are written last, and an encrypted file permits one write of each offset. */
+  private static final int HEADER_BYTES = FileHeader.SIZE_BYTES + RegistryLabel.SIZE_BYTES;
+
   private final FileHandle file;
   private final long fileId;
   private final int shardHandle;
-  private final ByteBuf output = Log.createBuffer().writeZero(PAGE_BYTES);
+  private final ByteBuf output = Log.createBuffer().writeZero(PAGE_BYTES - HEADER_BYTES);
   private final ByteBuf content = Log.createBuffer();
   private final LongArrayList entryFences = new LongArrayList();
   private final LongArrayList indexFences = new LongArrayList();
@@ -35,7 +38,7 @@ public final class RegistryWriter {
   private long[] filter = {};
   private long blockSequence;
   private long previousSequence;
-  private long outputOffset;
+  private long outputOffset = HEADER_BYTES;
   private int pageCount = FIRST_ENTRY_PAGE;
   private int indexWordCount;
 

@@ -185,8 +185,17 @@ final class RegistryMaintenance {
   boolean hasDueJob(SegmentShard shard) {
     return !shard.registry.damagedFileIds.isEmpty()
         || ColdKeyRecount.isRecountDue(shard)
-        || !RegistryMerge.selectInputs(shard.registry.getFiles()).isEmpty()
+        || !selectMergeInputs(shard).isEmpty()
         || isFlushDue(shard);
+  }
+
+  /** A plaintext file of an encrypted store is merged by itself, if no other merge is due. */
+  private List<RegistryFile> selectMergeInputs(SegmentShard shard) {
+    List<RegistryFile> files = shard.registry.getFiles();
+    List<RegistryFile> inputs = RegistryMerge.selectInputs(files);
+    return inputs.isEmpty() && fileSystem.isEncrypting()
+        ? files.stream().filter(file -> !file.isEncrypted()).limit(1).toList()
+        : inputs;
   }
 
   private boolean isFlushDue(SegmentShard shard) {
@@ -227,7 +236,7 @@ final class RegistryMaintenance {
   }
 
   private @Nullable CompletableFuture<Void> startMergeOrFlush(SegmentShard shard) {
-    List<RegistryFile> inputs = RegistryMerge.selectInputs(shard.registry.getFiles());
+    List<RegistryFile> inputs = selectMergeInputs(shard);
     if (!inputs.isEmpty()) {
       return rewriteFiles(shard, inputs, new RegistryMerge(inputs), _ -> {});
     }

@@ -2,6 +2,7 @@ package io.purgedb.storage.segment;
 
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.encryption.DirectoryEncryption;
 import io.purgedb.runtime.io.BadBlocks;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.io.Marker;
@@ -49,6 +50,7 @@ public final class SegmentStore implements Store {
   final DocumentCache documentCache;
   final StoreDamage damage;
   final StoreMaintenance maintenance;
+  final PlaintextRewrite plaintextRewrite;
   private final BadBlocks badBlocks;
   final SyncMarker marker;
   private final Marker stampMarker;
@@ -92,6 +94,7 @@ public final class SegmentStore implements Store {
     this.replayedPosition =
         recovery.endPosition > log.getFiles().getStartPosition() ? recovery.endPosition : 0;
     this.stateRecords = new StateRecords(log, state);
+    this.plaintextRewrite = new PlaintextRewrite(this, replayedPosition > 0);
     this.damage = new StoreDamage(this, directory, badBlocks);
     this.maintenance = new StoreMaintenance(this, directory, config, badBlocks, hasIntactPeers);
     this.compactor = new Compactor(loop, log, state, stateRecords, maintenance, config);
@@ -106,7 +109,13 @@ public final class SegmentStore implements Store {
   public static Store open(
       EventLoop loop, FileSystem fileSystem, Path directory, StoreConfig config)
       throws IOException {
-    return open(loop, fileSystem, directory, config, () -> false);
+    return open(
+        loop,
+        fileSystem,
+        DirectoryEncryption.openWithoutKey(fileSystem, directory),
+        directory,
+        config,
+        () -> false);
   }
 
   /**
@@ -118,11 +127,13 @@ public final class SegmentStore implements Store {
   public static Store open(
       EventLoop loop,
       FileSystem deviceFileSystem,
+      DirectoryEncryption encryption,
       Path directory,
       StoreConfig config,
       BooleanSupplier hasIntactPeers)
       throws IOException {
-    return StoreStartup.openStore(loop, deviceFileSystem, directory, config, hasIntactPeers);
+    return StoreStartup.openStore(
+        loop, deviceFileSystem, encryption, directory, config, hasIntactPeers);
   }
 
   @Override
@@ -288,6 +299,11 @@ public final class SegmentStore implements Store {
     return new DiskUsage(
         log.getFiles().getSizeBytes() + registryPageCount * RegistryFormat.PAGE_BYTES,
         log.getFiles().getFreeBytes());
+  }
+
+  @Override
+  public long getPlaintextLogBytes() {
+    return plaintextRewrite.getRemainingBytes();
   }
 
   @Override

@@ -96,6 +96,7 @@ final class StoreMaintenance implements Compactor.Owner, Eraser.Owner {
     if (store.compactor.needsFreeSpace()) {
       store.snapshotter.releaseSpace();
     }
+    store.plaintextRewrite.startIfDue();
     store.compactor.startRound();
     store.snapshotter.startIfDue();
     store.registries.startJob();

@@ -20,6 +20,7 @@ import io.purgedb.storage.state.StoreState;
 import io.purgedb.storage.table.KeyTable;
 import io.purgedb.storage.table.LiveByteMap;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -144,8 +145,12 @@ final class StoreRecovery {
 
   private void replayLog(LogSegmentFiles files, long startPosition, long syncedPosition)
       throws IOException {
-    endPosition =
-        LogReplay.replay(files.getView(), startPosition, syncedPosition, this::replayRecord);
+    try {
+      endPosition =
+          LogReplay.replay(files.getView(), startPosition, syncedPosition, this::replayRecord);
+    } catch (UncheckedIOException missingKey) {
+      throw missingKey.getCause();
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.purgedb.storage.segment;
 
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.encryption.DirectoryEncryption;
 import io.purgedb.runtime.io.BadBlocks;
 import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileSystem;
@@ -44,15 +45,17 @@ final class StoreStartup {
   static SegmentStore openStore(
       EventLoop loop,
       FileSystem deviceFileSystem,
+      DirectoryEncryption encryption,
       Path directory,
       StoreConfig config,
       BooleanSupplier hasIntactPeers)
       throws IOException {
     // A start that loses records to a masked block changes no file without a permit.
     BadBlocks badBlocks = new BadBlocks(/* isMaskingEnabled= */ true);
-    FileSystem fileSystem =
+    FileSystem rawFileSystem =
         new ReopeningFileSystem(deviceFileSystem, config.maxOpenFileCount(), badBlocks);
-    LogSegmentFiles files = new LogSegmentFiles(loop, fileSystem, directory, config);
+    FileSystem fileSystem = encryption.wrapFileSystem(rawFileSystem);
+    LogSegmentFiles files = new LogSegmentFiles(loop, rawFileSystem, encryption, directory, config);
     Marker stampMarker = fileSystem.openMarker(directory.resolve("stamps"));
     SyncMarker marker = new SyncMarker(fileSystem.openMarker(directory));
     StoreRecovery recovery =

@@ -16,7 +16,6 @@ import io.purgedb.node.Worker;
 import io.purgedb.runtime.Futures;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.testing.SimulatedFileSystem;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -188,7 +187,7 @@ class VerificationTest {
               .filter(path -> path.toString().contains(directory))
               .findFirst()
               .orElseThrow();
-      String content = new String(fileSystem.readAllBytes(file), StandardCharsets.ISO_8859_1);
+      String content = fileSystem.readPlaintext(file);
       fileSystem.flipBit(file, content.indexOf("fever"));
 
       CompletableFuture<List<VerifyResult>> results = Futures.collectAll(startAllCopies());

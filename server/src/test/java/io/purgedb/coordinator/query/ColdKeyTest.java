@@ -141,7 +141,7 @@ class ColdKeyTest {
             .filter(RegistryFormat::isRegistryFile)
             .findFirst()
             .orElseThrow();
-    disk.flipBit(path, 3 * RegistryFormat.PAGE_BYTES + 100);
+    disk.flipBit(path, disk.getContentOffset(path) + 3 * RegistryFormat.PAGE_BYTES + 100);
     long integrityId = getCopy(1).getIntegrityId();
     CompletableFuture<VerifyResult> step =
         startStep(1, cluster.await(startStep(1, 0)).nextCursor());

@@ -24,6 +24,7 @@ import io.purgedb.rule.HoldScope;
 import io.purgedb.rule.LegalHold;
 import io.purgedb.runtime.Futures;
 import io.purgedb.testing.Scheduler;
+import io.purgedb.testing.SimulatedEncryption;
 import io.purgedb.testing.SimulatedEventLoop;
 import io.purgedb.testing.SimulatedFileSystem;
 import io.purgedb.testing.SimulatedNetwork;
@@ -115,12 +116,16 @@ public final class QueryCluster {
   private Worker openWorker(
       SimulatedEventLoop loop, SimulatedFileSystem fileSystem, int nodeId, int workerIndex) {
     try {
+      Path directory = Path.of("/data/worker" + workerIndex);
       return new Worker(
           loop,
           fileSystem,
+          new SimulatedEncryption(loop.getNanos(), nodeId * WORKER_COUNT + workerIndex)
+              .setHasKey(true)
+              .openDirectory(fileSystem, directory),
           network.createEndpoint(nodeId, workerIndex, loop),
           metadata,
-          Path.of("/data/worker" + workerIndex),
+          directory,
           null,
           workerIndex,
           WORKER_COUNT,

@@ -159,7 +159,7 @@ class SoleCopyDamageTest {
   /** Damages the last occurrence of {@code pattern} in the log. */
   private void flipLastBitOf(String pattern) {
     for (Path path : disk.listAllFiles()) {
-      int offset = new String(disk.readAllBytes(path), ISO_8859_1).lastIndexOf(pattern);
+      int offset = disk.readPlaintext(path).lastIndexOf(pattern);
       if (offset >= 0 && path.toString().contains("/store/")) {
         disk.flipBit(path, offset);
         return;

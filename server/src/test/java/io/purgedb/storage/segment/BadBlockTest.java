@@ -192,7 +192,7 @@ class BadBlockTest {
 
   private void injectReadError(String text) {
     Path path = fixture.fileSystem.findFilesContaining(text).getFirst();
-    String content = new String(fixture.fileSystem.readAllBytes(path), ISO_8859_1);
+    String content = fixture.fileSystem.readPlaintext(path);
     fixture.fileSystem.injectReadError(path, content.indexOf(text));
   }
 }

@@ -141,11 +141,11 @@ class ColdRegistryTest {
   @Test
   void neverReturnsAnAbsentStateForADamagedEntryWithoutReportingTheLoss() {
     createColdStore(300);
-    int pageCount = readFile().length / RegistryFormat.PAGE_BYTES;
+    int pageCount = (readFile().length - getPageOffset(0)) / RegistryFormat.PAGE_BYTES;
     List<Integer> lostCounts = new ArrayList<>();
     for (int page = 0; page < pageCount; page++) {
       createColdStore(300);
-      fixture.fileSystem.flipBit(getFile(), (long) page * RegistryFormat.PAGE_BYTES + 8);
+      fixture.fileSystem.flipBit(getFile(), getPageOffset(page) + 8);
       fixture.restart();
       lostCounts.add(countLostStates());
     }
@@ -164,7 +164,7 @@ class ColdRegistryTest {
     createColdStore(300);
     fixture.kill();
     try (FileHandle file = fixture.fileSystem.open(getFile())) {
-      file.truncate(2 * RegistryFormat.PAGE_BYTES + 100);
+      file.truncate(getPageOffset(2) + 100);
     }
     fixture.open();
     assertThat(countLostStates()).isEqualTo(300 - 92);
@@ -174,7 +174,7 @@ class ColdRegistryTest {
   void repairsAFileThatAMergeFindsDamaged() {
     createColdStore(300);
     long integrityId = fixture.getShard().getIntegrityId();
-    fixture.fileSystem.flipBit(getFile(), RegistryFormat.PAGE_BYTES + 8);
+    fixture.fileSystem.flipBit(getFile(), getPageOffset(1) + 8);
     IntStream.range(0, 300).forEach(index -> putCovers("later" + index, new Covers(1, List.of())));
     fixture.runMaintenance();
     assertThat(fixture.getShard().getIntegrityId()).isNotEqualTo(integrityId);
@@ -271,7 +271,7 @@ class ColdRegistryTest {
     createColdStore(300);
     Covers covers = new Covers(2, List.of());
     IntStream.range(0, 10).forEach(index -> putCovers("id" + index, covers));
-    fixture.fileSystem.flipBit(getFile(), RegistryFormat.PAGE_BYTES + 8);
+    fixture.fileSystem.flipBit(getFile(), getPageOffset(1) + 8);
     assertThatThrownBy(() -> fixture.load("id50")).isInstanceOf(DatabaseException.class);
     fixture.runMaintenance();
 
@@ -292,7 +292,7 @@ class ColdRegistryTest {
     fixture.scheduler.runFor(Duration.ofMinutes(6));
     assertThat(fixture.getShard().getIntegrityId()).isEqualTo(integrityId);
 
-    fixture.fileSystem.flipBit(getFile(), RegistryFormat.PAGE_BYTES + 8);
+    fixture.fileSystem.flipBit(getFile(), getPageOffset(1) + 8);
     fixture.scheduler.runFor(Duration.ofMinutes(6));
 
     assertThat(fixture.getShard().getIntegrityId()).isNotEqualTo(integrityId);
@@ -371,8 +371,7 @@ class ColdRegistryTest {
     createColdStore(2000);
     List<Throwable> haltCauses = new ArrayList<>();
     fixture.process.setHaltHandler(haltCauses::add);
-    fixture.fileSystem.injectReadError(
-        fixture.listRegistryFiles().getFirst(), 2 * RegistryFormat.PAGE_BYTES);
+    fixture.fileSystem.injectReadError(fixture.listRegistryFiles().getFirst(), getPageOffset(2));
 
     assertThatThrownBy(() -> fixture.readColdEntries(fixture.getShard()))
         .matches(UnreadableRecords::isUnreadable);
@@ -460,6 +459,10 @@ class ColdRegistryTest {
 
   private Path getFile() {
     return fixture.listRegistryFiles().getFirst();
+  }
+
+  private int getPageOffset(int page) {
+    return fixture.fileSystem.getContentOffset(getFile()) + page * RegistryFormat.PAGE_BYTES;
   }
 
   private byte[] readFile() {

@@ -2,7 +2,6 @@ package io.purgedb.storage.segment;
 
 import static io.purgedb.storage.segment.StoreFixture.encode;
 import static io.purgedb.storage.segment.StoreFixture.toKey;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.model.Document;
@@ -81,7 +80,7 @@ class CompressionTest {
   private boolean isCompressed(String text) {
     assertThat(fixture.fileSystem.findFilesContaining(text)).isNotEmpty();
     return fixture.listSegments().stream()
-        .map(path -> new String(fixture.fileSystem.readAllBytes(path), ISO_8859_1))
+        .map(path -> fixture.fileSystem.readPlaintext(path))
         .noneMatch(content -> content.contains(text));
   }
 }

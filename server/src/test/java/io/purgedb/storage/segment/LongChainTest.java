@@ -1,6 +1,5 @@
 package io.purgedb.storage.segment;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.storage.PurgeCheckpoint;
@@ -44,7 +43,7 @@ class LongChainTest {
       fixture.sync();
     }
     Path path = fixture.fileSystem.findFilesContaining("unreadable").getFirst();
-    String content = new String(fixture.fileSystem.readAllBytes(path), ISO_8859_1);
+    String content = fixture.fileSystem.readPlaintext(path);
     fixture.fileSystem.injectReadError(path, content.indexOf("unreadable"));
     fixture.purge("hot");
     fixture.fileSystem.setCacheMissRate(1);

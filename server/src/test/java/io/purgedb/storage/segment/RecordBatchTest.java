@@ -31,7 +31,7 @@ class RecordBatchTest {
 
   @Test
   void appendedRecordsEqualThoseOfPutAlsoAfterARestart() {
-    StoreFixture reference = createStore(3);
+    StoreFixture reference = createStore(2);
     List<String> ids = IntStream.range(0, 300).mapToObj(index -> "id" + index).toList();
     for (int index = 0; index < ids.size(); index++) {
       source.write(ids.get(index), "text ".repeat(index * 7));

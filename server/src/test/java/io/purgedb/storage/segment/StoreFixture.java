@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
@@ -14,6 +13,7 @@ import io.purgedb.model.EditRules;
 import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.model.Verdict;
+import io.purgedb.runtime.encryption.DirectoryEncryption;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ColdPage;
 import io.purgedb.storage.ShardStore;
@@ -22,11 +22,13 @@ import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.registry.RegistryFormat;
 import io.purgedb.testing.Scheduler;
+import io.purgedb.testing.SimulatedEncryption;
 import io.purgedb.testing.SimulatedFileSystem;
 import io.purgedb.testing.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,12 +44,18 @@ final class StoreFixture {
 
   final Scheduler scheduler;
   final SimulatedFileSystem fileSystem;
+  final SimulatedEncryption encryption;
   StoreConfig config;
   SimulatedProcess process;
   Store store;
   boolean hasIntactPeers;
 
   StoreFixture(long seed, StoreConfig config) {
+    this(seed, config, new SimulatedEncryption(seed, 0));
+  }
+
+  StoreFixture(long seed, StoreConfig config, SimulatedEncryption encryption) {
+    this.encryption = encryption;
     this.scheduler = new Scheduler(seed);
     this.fileSystem = new SimulatedFileSystem(scheduler.createRandom());
     this.config = config;
@@ -126,9 +134,13 @@ final class StoreFixture {
   void open() {
     process = scheduler.createProcess("store");
     try {
+      DirectoryEncryption directory = encryption.openDirectory(fileSystem, DIRECTORY.getParent());
+      encryption.recordRestart();
+      directory.setPermit(() -> true);
       store =
           SegmentStore.open(
-              process.createLoop(), fileSystem, DIRECTORY, config, () -> hasIntactPeers);
+              process.createLoop(), fileSystem, directory, DIRECTORY, config, () -> hasIntactPeers);
+      directory.storeKey();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -199,9 +211,7 @@ final class StoreFixture {
   void flipBitAt(byte[] pattern, int distance) {
     for (Path path : listSegments()) {
       int offset =
-          ByteBufUtil.indexOf(
-              Unpooled.wrappedBuffer(pattern),
-              Unpooled.wrappedBuffer(fileSystem.readAllBytes(path)));
+          fileSystem.readPlaintext(path).indexOf(new String(pattern, StandardCharsets.ISO_8859_1));
       if (offset >= 0) {
         fileSystem.flipBit(path, offset + distance);
         return;

@@ -11,8 +11,6 @@ import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.state.DataRecords;
-import io.purgedb.testing.FileText;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -61,8 +59,7 @@ final class StoreModel {
   /** Checks that the eraser's checkpoints claim nothing that the files contradict. */
   void checkErasure(StoreFixture fixture) {
     Set<String> storedTexts = new HashSet<>();
-    for (Path path : fixture.fileSystem.listAllFiles()) {
-      String content = FileText.decodeContent(fixture.fileSystem.readAllBytes(path));
+    for (String content : fixture.fileSystem.readAllTexts().values()) {
       TEXT.matcher(content).results().forEach(match -> storedTexts.add(match.group()));
     }
     shards.forEach(

@@ -1,6 +1,5 @@
 package io.purgedb.storage.segment;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,7 +74,7 @@ class UnreadableSectorTest {
     }
     fixture.fileSystem.setPageBytes(4096);
     Path path = fixture.fileSystem.findFilesContaining(word).getFirst();
-    int offset = new String(fixture.fileSystem.readAllBytes(path), ISO_8859_1).indexOf(word);
+    int offset = fixture.fileSystem.readPlaintext(path).indexOf(word);
     fixture.fileSystem.injectReadError(path, offset);
     PurgeLog purgeLog = fixture.getShard().getPurgeLog();
 
@@ -198,7 +197,7 @@ class UnreadableSectorTest {
 
   private void injectReadError(String text) {
     Path path = fixture.fileSystem.findFilesContaining(text).getFirst();
-    String content = new String(fixture.fileSystem.readAllBytes(path), ISO_8859_1);
+    String content = fixture.fileSystem.readPlaintext(path);
     fixture.fileSystem.injectReadError(path, content.indexOf(text));
   }
 }

@@ -27,6 +27,7 @@ final class PurgedBytesAreErased implements Checker {
 
   @Override
   public void checkFinalState() {
+    checkLiveDocumentIsFound();
     ErasureDeadlines deadlines = new ErasureDeadlines(cluster);
     for (DocumentHistory document : history.getDocuments()) {
       // A bypassed copy may still run a create, so each attempt determines the texts again.
@@ -34,6 +35,27 @@ final class PurgedBytesAreErased implements Checker {
         cluster.scheduler.runFor(POLL_PERIOD);
       }
     }
+  }
+
+  /** Without this control, a search that cannot decrypt the files would find no leak. */
+  private void checkLiveDocumentIsFound() {
+    for (SimulatedCopy copy : cluster.getCopies()) {
+      for (DocumentHistory document : history.getDocuments()) {
+        if (hasLeaves(copy, document) && copy.node().disk.containsText(document.id)) {
+          return;
+        }
+      }
+    }
+    for (DocumentHistory document : history.getDocuments()) {
+      if (cluster.getCopies().stream().anyMatch(copy -> hasLeaves(copy, document))) {
+        throw new InvariantViolation("I15", document.id, "the search finds no live document");
+      }
+    }
+  }
+
+  private static boolean hasLeaves(SimulatedCopy copy, DocumentHistory document) {
+    int ordinal = copy.store().findOrdinal(document.key);
+    return ordinal >= 0 && (copy.store().getFlags(ordinal) & ShardStore.HAS_LEAVES) != 0;
   }
 
   /** Throws if a file of the leak is past its deadline. */
@@ -80,12 +102,7 @@ final class PurgedBytesAreErased implements Checker {
         texts.add(KnownRevision.getMarker(revision.content));
       }
     }
-    boolean hasLeaves = false;
-    for (SimulatedCopy copy : cluster.getCopies()) {
-      int ordinal = copy.store().findOrdinal(document.key);
-      hasLeaves |= ordinal >= 0 && (copy.store().getFlags(ordinal) & ShardStore.HAS_LEAVES) != 0;
-    }
-    if (!hasLeaves) {
+    if (cluster.getCopies().stream().noneMatch(copy -> hasLeaves(copy, document))) {
       texts.add(document.id);
       document
           .getRevisions()

@@ -334,7 +334,9 @@ public final class FaultInjector {
   }
 
   private void flipBit(SimulatedNode node) {
-    List<Path> paths = node.disk.listAllFiles();
+    // Damage to both copies of a key is the loss of the disk, which is another fault.
+    List<Path> paths =
+        node.disk.listAllFiles().stream().filter(path -> !path.endsWith("key.1")).toList();
     List<Path> registryPaths = paths.stream().filter(RegistryFormat::isRegistryFile).toList();
     if (!registryPaths.isEmpty() && random.nextInt(3) == 0) {
       flipRegistryBit(node, pickElement(registryPaths));
@@ -354,10 +356,11 @@ public final class FaultInjector {
 
   /** Most of a small registry file is padding, so this damages the start of a page. */
   private void flipRegistryBit(SimulatedNode node, Path path) {
-    int pageCount = node.disk.readAllBytes(path).length / RegistryFormat.PAGE_BYTES;
+    int startOffset = node.disk.getContentOffset(path);
+    int pageCount = (node.disk.readAllBytes(path).length - startOffset) / RegistryFormat.PAGE_BYTES;
     if (pageCount > 1 && damageLimit.tryDamage(node)) {
       int page = random.nextBoolean() ? 1 : random.nextInt(pageCount);
-      flipBitAt(node, path, page * RegistryFormat.PAGE_BYTES + random.nextInt(16));
+      flipBitAt(node, path, startOffset + page * RegistryFormat.PAGE_BYTES + random.nextInt(16));
     }
   }
 

@@ -18,6 +18,7 @@ import io.purgedb.replication.copy.WitnessDirectory;
 import io.purgedb.runtime.io.Marker;
 import io.purgedb.simulator.cluster.Coverage.Event;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.testing.SimulatedEncryption;
 import io.purgedb.testing.SimulatedEventLoop;
 import io.purgedb.testing.SimulatedFileSystem;
 import io.purgedb.testing.SimulatedProcess;
@@ -38,6 +39,7 @@ public final class SimulatedNode {
   public final int id;
   public final SimulatedFileSystem disk;
   public final CachedMetadata metadata;
+  public final SimulatedEncryption encryption;
 
   /** The volume of {@code witness_directory}, which no fault of {@link #disk} affects, or null. */
   public @Nullable SimulatedFileSystem witnessDisk;
@@ -73,6 +75,7 @@ public final class SimulatedNode {
     this.id = id;
     metadata = new CachedMetadata(cluster.metadata);
     disk = new SimulatedFileSystem(cluster.scheduler.createRandom());
+    encryption = new SimulatedEncryption(cluster.scheduler.getSeed(), id).setHasKey(false);
     emptyDisk = disk.createSnapshot();
   }
 
@@ -336,13 +339,15 @@ public final class SimulatedNode {
     try {
       for (int index = 0; index < config.getWorkerCount(id); index++) {
         SimulatedEventLoop loop = process.createLoop();
+        Path directory = Path.of("/data/worker" + index);
         workers.add(
             new Worker(
                 loop,
                 disk,
+                encryption.openDirectory(disk, directory),
                 cluster.network.createEndpoint(id, index, loop),
                 metadata,
-                Path.of("/data/worker" + index),
+                directory,
                 witnessDisk == null
                     ? null
                     : new WitnessDirectory(witnessDisk, Path.of("/witness"), Path.of("/metadata")),
@@ -369,6 +374,7 @@ public final class SimulatedNode {
 
   private void handleCrash() {
     disk.crashProcess();
+    encryption.recordRestart();
     metadata.removeListeners();
     workers.clear();
     queries = null;

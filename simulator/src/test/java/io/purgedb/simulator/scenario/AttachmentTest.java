@@ -1,6 +1,5 @@
 package io.purgedb.simulator.scenario;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -251,7 +250,7 @@ class AttachmentTest extends AttachmentTestBase {
     scheduler.await(storeChunk(first, owner, "scan"));
     String damagedText = "<scan:7>";
     for (Path path : second.disk.findFilesContaining(damagedText)) {
-      String content = new String(second.disk.readAllBytes(path), ISO_8859_1);
+      String content = second.disk.readPlaintext(path);
       second.disk.flipBit(path, content.lastIndexOf(damagedText));
     }
 

@@ -3,7 +3,6 @@ package io.purgedb.simulator.scenario;
 import static io.purgedb.simulator.scenario.Scenario.createPurge;
 import static io.purgedb.simulator.scenario.Scenario.getPurgeLog;
 import static io.purgedb.simulator.scenario.Scenario.getState;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -255,9 +254,7 @@ class CheckpointTest {
             .filter(path -> path.toString().endsWith(".segment"))
             .max(Comparator.naturalOrder())
             .orElseThrow();
-    first.disk.flipBit(
-        segment,
-        new String(first.disk.readAllBytes(segment), ISO_8859_1).lastIndexOf(THIRD_CONSUMER));
+    first.disk.flipBit(segment, first.disk.readPlaintext(segment).lastIndexOf(THIRD_CONSUMER));
     scenario.startNode(first);
 
     assertThat(getPurgeLog(first).getCheckpoints())

@@ -86,8 +86,7 @@ class DiskFaultTest {
     String marker = KnownRevision.getMarker(revision.content);
     SimulatedFileSystem disk = scenario.third.disk;
     for (Path path : disk.findFilesContaining(marker)) {
-      disk.injectReadError(
-          path, new String(disk.readAllBytes(path), ISO_8859_1).lastIndexOf(marker));
+      disk.injectReadError(path, disk.readPlaintext(path).lastIndexOf(marker));
     }
 
     scenario.simulation.scheduler.await(getCopy(scenario.third).worker().getStore().compact());
@@ -368,7 +367,7 @@ class DiskFaultTest {
     SimulatedFileSystem disk = node.disk;
     assertThat(disk.findFilesContaining(marker)).isNotEmpty();
     for (Path path : disk.findFilesContaining(marker)) {
-      disk.flipBit(path, new String(disk.readAllBytes(path), ISO_8859_1).lastIndexOf(marker));
+      disk.flipBit(path, disk.readPlaintext(path).lastIndexOf(marker));
     }
   }
 

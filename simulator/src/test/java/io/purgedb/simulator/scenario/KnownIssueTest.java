@@ -1,6 +1,5 @@
 package io.purgedb.simulator.scenario;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.model.Document;
@@ -59,7 +58,7 @@ final class KnownIssueTest extends AttachmentTestBase {
     assertThat(paths).isNotEmpty();
     for (Path path : paths) {
       Pattern.compile(marker, Pattern.LITERAL)
-          .matcher(new String(node.disk.readAllBytes(path), ISO_8859_1))
+          .matcher(node.disk.readPlaintext(path))
           .results()
           .forEach(match -> node.disk.flipBit(path, match.start()));
     }

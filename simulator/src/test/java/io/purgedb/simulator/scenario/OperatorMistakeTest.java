@@ -3,7 +3,6 @@ package io.purgedb.simulator.scenario;
 import static io.purgedb.simulator.scenario.Scenario.createPurge;
 import static io.purgedb.simulator.scenario.Scenario.getCopy;
 import static io.purgedb.simulator.scenario.Scenario.getState;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -299,7 +298,7 @@ class OperatorMistakeTest {
     SimulatedFileSystem disk = scenario.first.disk;
     String marker = KnownRevision.getMarker(revision.content);
     for (Path path : disk.findFilesContaining(marker)) {
-      String text = new String(disk.readAllBytes(path), ISO_8859_1);
+      String text = disk.readPlaintext(path);
       if (path.toString().endsWith(".segment")) {
         Pattern.compile(marker)
             .matcher(text)

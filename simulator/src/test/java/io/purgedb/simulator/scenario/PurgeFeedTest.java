@@ -1,6 +1,5 @@
 package io.purgedb.simulator.scenario;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -670,8 +669,7 @@ class PurgeFeedTest {
     fixture.runForSeconds(5);
     long integrityId = Scenario.getCopy(issuer).store().getIntegrityId();
     for (Path path : issuer.disk.findFilesContaining("qzdamaged")) {
-      issuer.disk.flipBit(
-          path, new String(issuer.disk.readAllBytes(path), ISO_8859_1).lastIndexOf("qzdamaged"));
+      issuer.disk.flipBit(path, issuer.disk.readPlaintext(path).lastIndexOf("qzdamaged"));
     }
     fixture.network.heal();
     fixture.scheduler.runUntil(

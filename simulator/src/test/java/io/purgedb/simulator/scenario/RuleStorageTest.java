@@ -2,7 +2,6 @@ package io.purgedb.simulator.scenario;
 
 import static io.purgedb.model.RulePhase.BLOCKED;
 import static io.purgedb.model.RulePhase.ENFORCED;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -150,8 +149,7 @@ class RuleStorageTest extends CopyRuleTestBase {
     int halfLength = text.length() / 2;
     for (String half : List.of(text.substring(0, halfLength), text.substring(halfLength))) {
       for (Path path : third.disk.findFilesContaining(half)) {
-        third.disk.flipBit(
-            path, new String(third.disk.readAllBytes(path), ISO_8859_1).lastIndexOf(half));
+        third.disk.flipBit(path, third.disk.readPlaintext(path).lastIndexOf(half));
       }
     }
 
@@ -181,8 +179,7 @@ class RuleStorageTest extends CopyRuleTestBase {
     int halfLength = text.length() / 2;
     for (String half : List.of(text.substring(0, halfLength), text.substring(halfLength))) {
       for (Path path : third.disk.findFilesContaining(half)) {
-        third.disk.injectReadError(
-            path, new String(third.disk.readAllBytes(path), ISO_8859_1).lastIndexOf(half));
+        third.disk.injectReadError(path, third.disk.readPlaintext(path).lastIndexOf(half));
       }
     }
     runForMillis(40_000);

@@ -2,7 +2,6 @@ package io.purgedb.simulator.scenario;
 
 import static io.purgedb.simulator.scenario.Scenario.getCopy;
 import static io.purgedb.simulator.scenario.Scenario.hasMarker;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -414,8 +413,7 @@ class TransientReadErrorTest {
 
   private static void injectReadErrors(SimulatedNode node, String marker) {
     for (Path path : node.disk.findFilesContaining(marker)) {
-      node.disk.injectReadError(
-          path, new String(node.disk.readAllBytes(path), ISO_8859_1).lastIndexOf(marker));
+      node.disk.injectReadError(path, node.disk.readPlaintext(path).lastIndexOf(marker));
     }
   }
 }

@@ -16,7 +16,6 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.UUID;
 
 /** The files of one node. The methods that modify them require that its process is stopped. */
@@ -71,21 +70,28 @@ public final class NodeFiles {
   public Map<Path, String> readAllFiles() {
     List<Path> paths = listTree(directory);
     paths.addAll(listMarkers());
-    Map<Path, String> contentByPath = new TreeMap<>();
-    for (Path path : paths) {
-      try {
-        if (Files.isRegularFile(path)) {
-          contentByPath.put(path, FileText.decodeContent(Files.readAllBytes(path)));
-        }
-      } catch (NoSuchFileException _) {
-        // A running node renamed or deleted the file. Its bytes may be in a file that is not
-        // listed.
-        return readAllFiles();
-      } catch (IOException exception) {
-        throw new UncheckedIOException(exception);
-      }
+    try {
+      return FileText.readNodeFiles(directory.resolve("node.yaml"), paths);
+    } catch (NoSuchFileException _) {
+      // A running node renamed or deleted a file. Its bytes may be in a file that is not listed.
+      return readAllFiles();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
-    return contentByPath;
+  }
+
+  /** Returns the files whose {@link FileText} contains the ASCII string {@code text}. */
+  public List<Path> findFilesContaining(String text) {
+    return readAllFiles().entrySet().stream()
+        .filter(file -> file.getValue().contains(text))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns the offset of {@code text} in the file at {@code path}, which may be encrypted. */
+  public int findOffset(Path path, String text) throws IOException {
+    return FileText.readPlaintext(directory.resolve("node.yaml"), listDataFiles(), path)
+        .indexOf(text);
   }
 
   /** Returns whether some copy has moved purged keys out of memory. */

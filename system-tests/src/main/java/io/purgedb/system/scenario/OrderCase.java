@@ -26,6 +26,7 @@ final class OrderCase {
   final Map<String, String> revisionByMatchId = new TreeMap<>();
   private final Map<String, String> revisionBySparedId = new TreeMap<>();
   private final String patient = "patient" + UUID.randomUUID().toString().replace("-", "");
+  private boolean hasLiveDocuments;
 
   OrderCase(TestNode node) {
     database = TestDatabase.createDatabase(List.of(node.getEndpoint()), 4);
@@ -74,6 +75,7 @@ final class OrderCase {
   }
 
   void deleteDatabase(TestNode node) {
+    hasLiveDocuments = false;
     assertThat(node.sendUntilDefinite("DELETE", "/" + database.getName(), null).status())
         .isIn(200, 404);
   }
@@ -121,11 +123,14 @@ final class OrderCase {
   }
 
   void assertMatchesErased(List<TestNode> nodes) {
+    if (hasLiveDocuments) {
+      assertThat(nodes)
+          .as("nodes whose files hold a spared document")
+          .anyMatch(
+              node -> !node.getFiles().findFilesContaining("\"patient\":\"other\"").isEmpty());
+    }
     for (TestNode node : nodes) {
-      assertThat(
-              node.getFiles().readAllFiles().entrySet().stream()
-                  .filter(file -> file.getValue().contains(patient))
-                  .map(Map.Entry::getKey))
+      assertThat(node.getFiles().findFilesContaining(patient))
           .as("files of %s with %s", node, patient)
           .isEmpty();
     }
@@ -146,5 +151,6 @@ final class OrderCase {
 
   private void saveSparedDocument(TestNode node, String id) {
     revisionBySparedId.put(id, node.putDocument(database.getPath(id), Map.of("patient", "other")));
+    hasLiveDocuments = true;
   }
 }

@@ -89,7 +89,7 @@ final class UpgradeScenario extends ClusterScenario {
     node.runCommand(0, "export-registry", database.getName(), registryFile);
     node.stopProcess();
     cluster.getNode(1).killProcess();
-    assertThat(listFilesWithPurgedIds(laggingNode)).isNotEmpty();
+    assertThat(laggingNode.getFiles().findFilesContaining(PURGED_ID_PREFIX)).isNotEmpty();
     cluster.getNodes().forEach(stoppedNode -> stoppedNode.getFiles().deleteLegacyMarkers());
     printProgress("Stopped the earlier release, with one lagging node and two unfinished orders");
 
@@ -213,17 +213,11 @@ final class UpgradeScenario extends ClusterScenario {
   private static void waitUntilIdsErased(TestCluster cluster, TestDatabase database) {
     database.compactCopies(cluster.getNode(0));
     for (TestNode node : cluster.getNodes()) {
+      assertThat(node.getFiles().findFilesContaining("retained")).as("a live id").isNotEmpty();
       Polling.waitUntil(
           "the erasure of the purged ids on " + node,
-          () -> listFilesWithPurgedIds(node),
+          () -> node.getFiles().findFilesContaining(PURGED_ID_PREFIX),
           List::isEmpty);
     }
-  }
-
-  private static List<Path> listFilesWithPurgedIds(TestNode node) {
-    return node.getFiles().readAllFiles().entrySet().stream()
-        .filter(file -> file.getValue().contains(PURGED_ID_PREFIX))
-        .map(Map.Entry::getKey)
-        .toList();
   }
 }

@@ -1,0 +1,130 @@
+package io.purgedb.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.node.ConfigException;
+import io.purgedb.node.NodeConfigFile;
+import io.purgedb.node.NodeEncryption;
+import io.purgedb.storage.inspection.FileSearch;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Does for encrypted and compressed files what {@code grep} does for others. Changes no file. */
+@Command(
+    name = "search-files",
+    description = {
+      "Search a node's files, decrypted and decompressed, for the lines of standard input.",
+      "Exit status: 0 if no file holds one, 3 if a file does, 1 if the search failed."
+    },
+    sortOptions = false)
+final class SearchFilesCommand implements Callable<Integer> {
+  static final int MATCH_EXIT_CODE = 3;
+
+  /** Exceeds a compressed record, and bounds the size of a text. */
+  private static final int OVERLAP_BYTES = 64 << 10;
+
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The node's node.yaml.")
+  Path configFile = Path.of("node.yaml");
+
+  @Option(
+      names = "--control",
+      required = true,
+      paramLabel = "TEXT",
+      description = "The id or some text of a live document on this node. The search must find it.")
+  String controlText = "";
+
+  InputStream input = System.in;
+
+  @Override
+  public Integer call() throws IOException {
+    List<String> patterns = readPatterns();
+    BitSet matches = new BitSet();
+    Set<Path> searchedPaths = new HashSet<>();
+    try (NodeEncryption node =
+        new NodeEncryption(
+            NodeConfigFile.read(configFile), configFile.toAbsolutePath().resolveSibling(""))) {
+      // A running node renames files. The second pass takes those that have a new name.
+      for (int pass = 0; pass < 2; pass++) {
+        Map<Path, FileSearch> searches = new HashMap<>();
+        for (Path path : node.listFiles().stream().filter(searchedPaths::add).toList()) {
+          FileSearch search =
+              searches.computeIfAbsent(
+                  path.resolveSibling(""),
+                  directory -> new FileSearch(node.getEncryption(directory), OVERLAP_BYTES));
+          matches.or(searchFile(search, path, patterns));
+        }
+      }
+    }
+    if (!matches.get(0)) {
+      throw new ConfigException(
+          "no file holds the text of --control, so the search proves nothing");
+    }
+    System.out.printf(
+        "Searched %d files. They hold the control, and %d of %d texts.%n",
+        searchedPaths.size(),
+        matches.cardinality() - 1,
+        patterns.stream().skip(1).filter(each -> !each.isEmpty()).count());
+    return matches.cardinality() > 1 ? MATCH_EXIT_CODE : 0;
+  }
+
+  /** Returns the control and then each line, with one character for each byte. */
+  private List<String> readPatterns() throws IOException {
+    List<String> texts = new ArrayList<>(List.of(controlText));
+    new String(input.readAllBytes(), UTF_8)
+        .replaceFirst("^\\uFEFF", "")
+        .lines()
+        .forEach(texts::add);
+    if (controlText.isEmpty() || texts.stream().skip(1).allMatch(String::isEmpty)) {
+      throw new ConfigException("--control and standard input must each have a text");
+    }
+    List<String> patterns =
+        texts.stream().map(text -> new String(text.getBytes(UTF_8), ISO_8859_1)).toList();
+    if (patterns.stream().anyMatch(pattern -> pattern.length() > OVERLAP_BYTES)) {
+      throw new ConfigException("a text exceeds " + OVERLAP_BYTES + " bytes");
+    }
+    return patterns;
+  }
+
+  /** Prints the line numbers of the matches, not their texts, which must not reach a log. */
+  private static BitSet searchFile(FileSearch search, Path path, List<String> patterns)
+      throws IOException {
+    BitSet matches = new BitSet();
+    try (InputStream content = Files.newInputStream(path)) {
+      search.decodeFile(
+          path,
+          content,
+          text -> {
+            for (int index = 0; index < patterns.size(); index++) {
+              String pattern = patterns.get(index);
+              if (!matches.get(index) && !pattern.isEmpty() && text.contains(pattern)) {
+                matches.set(index);
+              }
+            }
+          });
+    } catch (NoSuchFileException _) {
+      // A running node has renamed or deleted it.
+    }
+    matches.stream()
+        .filter(lineNumber -> lineNumber > 0)
+        .forEach(lineNumber -> System.out.printf("line %d: %s%n", lineNumber, path));
+    return matches;
+  }
+}
