@@ -56,7 +56,7 @@ final class SimulatedMetadataGroup {
     try {
       DirectoryEncryption encryption =
           encryptions[nodeId].openDirectory(disks[nodeId], Path.of("/"));
-      encryptions[nodeId].recordRestart();
+      encryptions[nodeId].addLateKey();
       RaftMetadataService service =
           RaftMetadataService.open(
               loop,

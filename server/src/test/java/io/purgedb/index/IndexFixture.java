@@ -148,7 +148,6 @@ final class IndexFixture {
   void openIndexes() {
     try {
       DirectoryEncryption directory = encryption.openDirectory(indexDisk, Path.of("/"));
-      encryption.recordRestart();
       directory.setPermit(() -> true);
       directory.storeKey();
       manager =

@@ -1,5 +1,7 @@
 package io.purgedb.testing;
 
+import static java.util.Objects.requireNonNull;
+
 import io.purgedb.node.NodeConfigFile;
 import io.purgedb.node.WrappingKeySource;
 import io.purgedb.runtime.encryption.DirectoryEncryption;
@@ -62,7 +64,8 @@ public final class FileText {
 
   private static List<WrappingKey> readKeys(Path configFile) throws IOException {
     return Files.exists(configFile)
-        ? new WrappingKeySource(NodeConfigFile.read(configFile), configFile.getParent()).readKeys()
+        ? new WrappingKeySource(NodeConfigFile.read(configFile), configFile.resolveSibling(""))
+            .readKeys()
         : List.of();
   }
 
@@ -99,7 +102,7 @@ public final class FileText {
     try {
       DirectoryEncryption encryption =
           readEncryption(files, findKeyDirectory(files, path), wrappingKeys);
-      byte[] content = files.get(path).clone();
+      byte[] content = requireNonNull(files.get(path)).clone();
       if (SegmentDecryptor.isSegmentFile(path)) {
         LogFiles.decryptSegment(files, path, encryption, content);
       } else {
@@ -115,10 +118,10 @@ public final class FileText {
 
   /** Returns the nearest ancestor of {@code path} with a key file, or else the root. */
   private static Path findKeyDirectory(Map<Path, byte[]> files, Path path) {
-    Path directory = path.getParent();
+    Path directory = path.resolveSibling("");
     while (directory.getParent() != null
         && KEY_FILE_NAMES.stream().map(directory::resolve).noneMatch(files::containsKey)) {
-      directory = directory.getParent();
+      directory = directory.resolveSibling("");
     }
     return directory;
   }

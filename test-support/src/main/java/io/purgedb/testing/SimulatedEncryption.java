@@ -16,25 +16,28 @@ public final class SimulatedEncryption {
 
   private final SplittableRandom random;
   private boolean hasKey;
-  private boolean getsKeyAtRestart;
+  private boolean getsLateKey;
 
-  /** Depending on {@code seed}, the machine has a key always, never, or from its second start. */
+  /**
+   * Depending on {@code seed}, the machine has a key always, never, or after {@link #addLateKey}.
+   */
   public SimulatedEncryption(long seed, int machineId) {
     random = new SplittableRandom(HashCommon.murmurHash3(seed) + machineId);
     int mode = Math.floorMod(HashCommon.murmurHash3(seed), 4);
     hasKey = mode == 1 || mode == 2;
-    getsKeyAtRestart = mode == 3;
+    getsLateKey = mode == 3;
   }
 
   /** Overrides the choice of the seed, from the next start on. */
   public SimulatedEncryption setHasKey(boolean hasKey) {
     this.hasKey = hasKey;
-    getsKeyAtRestart = false;
+    getsLateKey = false;
     return this;
   }
 
-  public void recordRestart() {
-    hasKey |= getsKeyAtRestart;
+  /** Gives the next start a key, if the seed chose that. The node then rewrites all its files. */
+  public void addLateKey() {
+    hasKey |= getsLateKey;
   }
 
   public DirectoryEncryption openDirectory(FileSystem disk, Path directory) throws IOException {

@@ -219,7 +219,9 @@ public final class SimulatedFileSystem implements FileSystem {
   public List<Path> findFilesContaining(String text) {
     String pattern = new String(text.getBytes(UTF_8), ISO_8859_1);
     Map<Path, String> texts = readAllTexts();
-    return listAllFiles().stream().filter(path -> texts.get(path).contains(pattern)).toList();
+    return listAllFiles().stream()
+        .filter(path -> requireNonNull(texts.get(path)).contains(pattern))
+        .toList();
   }
 
   /** Returns the {@link FileText} of each file. */
@@ -311,7 +313,7 @@ public final class SimulatedFileSystem implements FileSystem {
   public void setUnerasedReleaseListener(String text, Runnable listener) {
     releaseListener =
         path -> {
-          if (decodeFiles(FileInode::getSyncedBytes, 0).get(path).contains(text)) {
+          if (requireNonNull(decodeFiles(FileInode::getSyncedBytes, 0).get(path)).contains(text)) {
             listener.run();
           }
         };

@@ -22,6 +22,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -145,8 +146,8 @@ public final class AdminWorker {
   }
 
   /** {@code reporter} runs on the worker's loop. Thread-safe. */
-  public void setEncryptionReporter(Supplier<EncryptionReport> reporter) {
-    monitor.encryptionReporter = reporter::get;
+  public void setEncryptionReporter(Supplier<@Nullable EncryptionReport> reporter) {
+    monitor.encryptionReporter = reporter;
   }
 
   void startMonitor() {

@@ -135,7 +135,6 @@ final class StoreFixture {
     process = scheduler.createProcess("store");
     try {
       DirectoryEncryption directory = encryption.openDirectory(fileSystem, DIRECTORY.getParent());
-      encryption.recordRestart();
       directory.setPermit(() -> true);
       store =
           SegmentStore.open(

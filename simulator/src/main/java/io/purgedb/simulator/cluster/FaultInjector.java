@@ -412,6 +412,7 @@ public final class FaultInjector {
 
   private void restartNode(SimulatedNode node) {
     if (!node.isRunning()) {
+      node.encryption.addLateKey();
       node.start();
     }
   }

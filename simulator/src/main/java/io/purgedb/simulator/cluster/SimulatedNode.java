@@ -75,7 +75,7 @@ public final class SimulatedNode {
     this.id = id;
     metadata = new CachedMetadata(cluster.metadata);
     disk = new SimulatedFileSystem(cluster.scheduler.createRandom());
-    encryption = new SimulatedEncryption(cluster.scheduler.getSeed(), id).setHasKey(false);
+    encryption = new SimulatedEncryption(cluster.scheduler.getSeed(), id);
     emptyDisk = disk.createSnapshot();
   }
 
@@ -374,7 +374,6 @@ public final class SimulatedNode {
 
   private void handleCrash() {
     disk.crashProcess();
-    encryption.recordRestart();
     metadata.removeListeners();
     workers.clear();
     queries = null;

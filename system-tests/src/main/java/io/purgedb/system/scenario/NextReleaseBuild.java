@@ -72,8 +72,8 @@ final class NextReleaseBuild {
               "%s if (code == -11) return true;"),
           new Patch(
               "storage/log/RecordFormat",
-              "TYPES[bytes[offset]",
-              "bytes[offset] == -11 ? " + REPORT + "(\"record\", RecordType.DOCUMENT) : %s"));
+              "TYPES[bytes[typeOffset]",
+              "bytes[typeOffset] == -11 ? " + REPORT + "(\"record\", RecordType.DOCUMENT) : %s"));
 
   private NextReleaseBuild() {}
 

@@ -20,16 +20,18 @@ public final class LogFiles {
   /** Replaces each encrypted record in {@code content}, a copy of the segment at {@code path}. */
   public static void decryptSegment(
       Map<Path, byte[]> files, Path path, DirectoryEncryption encryption, byte[] content) {
-    byte[] stored = files.get(path);
+    byte[] stored = requireNonNull(files.get(path));
     if (stored.length <= FileHeader.SIZE_BYTES) {
       return;
     }
     SegmentDecryptor decryptor = new SegmentDecryptor(encryption);
     files.keySet().stream()
-        .filter(other -> other.getParent().equals(path.getParent()) && other.compareTo(path) < 0)
+        .filter(
+            other ->
+                other.resolveSibling(path.getFileName()).equals(path) && other.compareTo(path) < 0)
         .filter(SegmentDecryptor::isSegmentFile)
         .sorted()
-        .forEach(other -> decryptor.listVersions(other, files.get(other)));
+        .forEach(other -> decryptor.listVersions(other, requireNonNull(files.get(other))));
     List<SegmentDecryptor.Version> versions = decryptor.listVersions(path, stored);
     Map<Long, byte[]> bytesByStream = new HashMap<>();
     versions.forEach(version -> bytesByStream.put(version.streamId(), version.bytes()));
@@ -49,7 +51,8 @@ public final class LogFiles {
           current =
               record.encryption() == null
                   ? body
-                  : bytesByStream.get(isFormer ? ~record.getNonce() : record.getNonce());
+                  : requireNonNull(
+                      bytesByStream.get(isFormer ? ~record.getNonce() : record.getNonce()));
         }
       }
       content[FileHeader.SIZE_BYTES + offset] = current[offset];
