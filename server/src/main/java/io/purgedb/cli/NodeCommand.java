@@ -1,5 +1,6 @@
 package io.purgedb.cli;
 
+import io.purgedb.cluster.CopyShares;
 import io.purgedb.node.NodeConfig.Member;
 import io.purgedb.node.NodeConfigFile;
 import java.io.IOException;
@@ -23,6 +24,7 @@ final class NodeCommand {
   private static final String PATH = "/_cluster/nodes";
   private static final String LOST_DESCRIPTION =
       "The node will never return: rebuild its copies from the other nodes, and do not wait for it.";
+  private static final String NO_WAIT_DESCRIPTION = "Return once the change is accepted.";
   private static final Duration POLL_PERIOD = Duration.ofSeconds(1);
   private static final int MAX_POLL_FAILURE_COUNT = 60;
 
@@ -30,7 +32,7 @@ final class NodeCommand {
   static final class ChangeOptions {
     @Mixin ConnectionOptions connection = new ConnectionOptions();
 
-    @Option(names = "--no-wait", description = "Return once the change is accepted.")
+    @Option(names = "--no-wait", description = NO_WAIT_DESCRIPTION)
     boolean returnsAtOnce;
 
     @Option(
@@ -75,6 +77,21 @@ final class NodeCommand {
           Path configFile)
       throws IOException, InterruptedException {
     changeNodes(options, List.of(configFile), List.of(nodeId), isLost);
+  }
+
+  @Command(name = "share", description = "Move copies off a slow or full node, or back to it.")
+  void setShare(
+      @Mixin ConnectionOptions connection,
+      @Option(names = "--no-wait", description = NO_WAIT_DESCRIPTION) boolean returnsAtOnce,
+      @Parameters(index = "0", paramLabel = "ID", description = "A node id.") int nodeId,
+      @Parameters(index = "1", paramLabel = "PERCENT", description = "Its copies, from 0 to 100 percent of the mean.")
+          int percent)
+      throws IOException, InterruptedException {
+    try (ApiClient client = connection.createClient()) {
+      JsonNode topology =
+          client.sendJson("POST", PATH + "/share", Map.of("node", nodeId, "percent", percent));
+      printTopology(returnsAtOnce ? topology : waitUntilStable(client, topology));
+    }
   }
 
   private static void changeNodes(
@@ -149,6 +166,10 @@ final class NodeCommand {
             String.join("", departures));
   }
 
+  private static String describeShare(int percent) {
+    return percent == CopyShares.FULL_PERCENT ? "" : " (share " + percent + "%)";
+  }
+
   private static void printTopology(JsonNode topology) {
     String format = "%-6s %-28s %-12s %-8s %-6s %s%n";
     System.out.printf(format, "NODE", "ADDRESS", "ZONE", "STATE", "VOTER", "COPIES");
@@ -160,7 +181,7 @@ final class NodeCommand {
           node.path("zone").asString(),
           node.path("state").asString(),
           node.path("voter").asBoolean() ? "yes" : "no",
-          node.path("copies"));
+          node.path("copies") + describeShare(node.path("share_percent").asInt(CopyShares.FULL_PERCENT)));
     }
     System.out.println(
         topology.path("stable").asBoolean()

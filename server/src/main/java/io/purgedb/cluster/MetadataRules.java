@@ -293,11 +293,7 @@ final class MetadataRules {
         state.version() + 1,
         lifecycle.state().getNamePrefix() + name,
         hashKey,
-        Placement.placeShards(
-            state.getActiveNodes(),
-            state.databases(),
-            shardCount,
-            ClusterSettings.read(state).placementWidth()),
+        Placement.placeShards(state, shardCount),
         Collections.nCopies(shardCount, 0),
         Collections.emptySortedMap(),
         revsLimit,

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * deterministic.
  *
  * <p>Each database is leveled by itself, because databases differ in size. The totals over all
- * databases decide which nodes hold a database's remainder.
+ * databases decide which nodes hold a database's remainder. Both include the {@link CopyShares}.
  */
 public final class MovePlanner {
   /** A move that has not started. */
@@ -25,6 +25,7 @@ public final class MovePlanner {
 
   private final ClusterMetadata state;
   private final List<Integer> activeNodeIds;
+  private final CopyShares shares;
   private final Map<Integer, Integer> totalCounts = new HashMap<>();
 
   /** The copy counts of the database that is being planned. */
@@ -39,6 +40,8 @@ public final class MovePlanner {
     for (DatabaseInfo database : state.databases().values()) {
       addCounts(totalCounts, projectPlacement(database));
     }
+    shares = new CopyShares(state);
+    addOffsets(totalCounts);
   }
 
   /** Returns the moves in the order of the databases and their shards. */
@@ -66,6 +69,7 @@ public final class MovePlanner {
   private List<PlannedMove> findIndirectMoves(DatabaseInfo database) {
     counts.clear();
     addCounts(counts, database.placement());
+    addOffsets(counts);
     int leastLoadedId = Collections.min(activeNodeIds, loadOrder);
     Map<Integer, Collection<PlannedMove>> movesBySourceId = new HashMap<>();
     Function<Integer, Collection<PlannedMove>> getMoves =
@@ -104,6 +108,7 @@ public final class MovePlanner {
     List<List<Integer>> placement = projectPlacement(database);
     counts.clear();
     addCounts(counts, placement);
+    addOffsets(counts);
     placement.forEach(this::evacuateShard);
     placement.forEach(this::spreadOverZones);
     boolean hasMoved;
@@ -220,6 +225,12 @@ public final class MovePlanner {
       map.merge(sourceId, -1, Integer::sum);
       map.merge(targetId, 1, Integer::sum);
     }
+  }
+
+  private void addOffsets(Map<Integer, Integer> copyCounts) {
+    shares
+        .computeOffsets(copyCounts.values().stream().mapToInt(Integer::intValue).sum())
+        .forEach((nodeId, offset) -> copyCounts.merge(nodeId, offset, Integer::sum));
   }
 
   private int getCount(int nodeId) {

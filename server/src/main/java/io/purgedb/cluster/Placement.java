@@ -61,10 +61,24 @@ public final class Placement {
         .toList();
   }
 
-  /** As the other overload, with fixed replica sets. */
+  /** Returns a placement of fixed replica sets, in which all nodes have their full share. */
   public static List<List<Integer>> placeShards(
       Collection<NodeInfo> nodes, Map<String, DatabaseInfo> databases, int shardCount) {
-    return placeShards(nodes, databases, shardCount, MIN_WIDTH);
+    return placeShards(nodes, databases, shardCount, MIN_WIDTH, Map.of());
+  }
+
+  /** Returns the placement of a new database in {@code state}. */
+  static List<List<Integer>> placeShards(ClusterMetadata state, int shardCount) {
+    List<NodeInfo> nodes = state.getActiveNodes();
+    int totalCopyCount =
+        shardCount * getCopyCount(nodes.size())
+            + nodes.stream().mapToInt(node -> state.databases().getCopyCount(node.id())).sum();
+    return placeShards(
+        nodes,
+        state.databases(),
+        shardCount,
+        ClusterSettings.read(state).placementWidth(),
+        new CopyShares(state).computeOffsets(totalCopyCount));
   }
 
   /**
@@ -75,8 +89,8 @@ public final class Placement {
    * slots never holds a shard twice, and a replica set changes only where a node's run ends. The
    * {@link PlacementWidener} then mixes the sets.
    */
-  static List<List<Integer>> placeShards(
-      Collection<NodeInfo> nodes, Map<String, DatabaseInfo> databases, int shardCount, int width) {
+  private static List<List<Integer>> placeShards(
+      Collection<NodeInfo> nodes, Map<String, DatabaseInfo> databases, int shardCount, int width, Map<Integer, Integer> offsetsByNodeId) {
     int copyCount = getCopyCount(nodes.size());
     if (nodes.size() < copyCount) {
       throw DatabaseException.createBadRequest(
@@ -84,7 +98,7 @@ public final class Placement {
     }
     List<Candidate> candidates = interleaveDomains(nodes);
     Map<Integer, Integer> quotas =
-        computeQuotas(candidates, DatabaseTable.copyOf(databases), shardCount, copyCount);
+        computeQuotas(candidates, DatabaseTable.copyOf(databases), offsetsByNodeId, shardCount, copyCount);
     // Nodes that are adjacent in the interleaved order get equal quotas. This order gives them the
     // same shards too, so they form one replica set.
     candidates.sort(
@@ -120,10 +134,10 @@ public final class Placement {
 
   /** Gives each new copy to the node with the fewest copies whose domain is below its limit. */
   private static Map<Integer, Integer> computeQuotas(
-      List<Candidate> candidates, DatabaseTable databases, int shardCount, int copyCount) {
-    Map<Integer, Integer> loads = new HashMap<>();
+      List<Candidate> candidates, DatabaseTable databases, Map<Integer, Integer> offsetsByNodeId, int shardCount, int copyCount) {
+    Map<Integer, Integer> loads = new HashMap<>(offsetsByNodeId);
     for (Candidate candidate : candidates) {
-      loads.put(candidate.node().id(), databases.getCopyCount(candidate.node().id()));
+      loads.merge(candidate.node().id(), databases.getCopyCount(candidate.node().id()), Integer::sum);
     }
     int domainCount = (int) candidates.stream().filter(candidate -> candidate.rank() == 0).count();
     int domainLimit = shardCount * Math.ceilDiv(copyCount, domainCount);

@@ -3,6 +3,7 @@ package io.purgedb.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import static org.assertj.core.api.Assertions.within;
 import io.netty.buffer.Unpooled;
 import io.purgedb.cluster.MetadataCommand.AdvanceMoves;
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
@@ -36,6 +37,46 @@ final class TopologyRulesTest {
         .isEqualTo(IntStream.range(oldCount, newCount).map(this::countCopies).sum());
     assertThat(IntStream.range(0, newCount).map(this::countCopies).boxed())
         .allMatch(count -> count == 384 / newCount || count == Math.ceilDiv(384, newCount));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4,0,50", "6,3,50", "6,3,0", "12,3,25", "12,4,75", "60,3,50"})
+  void nodeKeepsItsShareOfLargeSmallAndLaterDatabasesAndRegainsItsCopies(int nodeCount, int zones, int percent) {
+    createCluster(nodeCount, zones);
+    IntStream.range(0, 100).forEach(index -> service.createDatabase("small" + index, 1));
+    int initialCount = countCopies(1);
+
+    setShare(1, percent);
+    int moveCount = finishMoves();
+
+    assertThat(countCopies(1)).isCloseTo(3 * 228 * percent / 100 / nodeCount, within(2));
+    assertThat(moveCount).isLessThanOrEqualTo(2 * (initialCount - countCopies(1)));
+    service.createDatabase("later", 72);
+    assertThat(countCopies(1)).isCloseTo(3 * 300 * percent / 100 / nodeCount, within(2));
+
+    setShare(1, 100);
+    finishMoves();
+    assertThat(countCopies(1)).isCloseTo(3 * 300 / nodeCount, within(1));
+  }
+
+  @Test
+  void movesEndForAnyShares() {
+    for (int round = 0; round < 40; round++) {
+      int nodeCount = random.nextInt(6, 14);
+      createCluster(nodeCount, List.of(0, 3, 4).get(round % 3));
+      IntStream.range(0, 10).forEach(index -> service.createDatabase("db" + index, random.nextInt(1, 9)));
+      for (int count = 0; count < 8; count++) {
+        setShare(random.nextInt(nodeCount), random.nextInt(101));
+        advanceSomeMoves();
+      }
+
+      finishMoves();
+    }
+  }
+
+  private void setShare(int nodeId, int percent) {
+    submitCommand(CopyShares.createCommand(service.getCurrent(), nodeId, percent));
+    changeNodes(List.of(), List.of(), false);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.purgedb.http.topology;
 
+import io.purgedb.cluster.CopyShares;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
@@ -48,6 +49,19 @@ public final class TopologyRoutes {
         Access.SERVER_ADMIN,
         _ -> metadata.readLatest().thenApply(state -> describeTopology(200, state)));
     routes.add(HttpMethod.POST, PATH, Access.SERVER_ADMIN, this::changeNodes);
+    routes.add(HttpMethod.POST, PATH + "/share", Access.SERVER_ADMIN, this::setShare);
+  }
+
+  private CompletableFuture<Response> setShare(Request request) {
+    JsonNode body = request.parseJsonObject();
+    checkMemberNames(body, List.of("node", "percent"));
+    int nodeId = parseInteger(body.path("node"), "`node`");
+    int percent = parseInteger(body.path("percent"), "`percent`");
+    return metadata
+        .readLatest()
+        .thenCompose(state -> metadata.submit(CopyShares.createCommand(state, nodeId, percent)))
+        .thenCompose(_ -> submitChange.apply(new ChangeNodes(List.of(), List.of(), false)))
+        .thenApply(state -> describeTopology(202, state));
   }
 
   private CompletableFuture<Response> changeNodes(Request request) {
@@ -142,6 +156,7 @@ public final class TopologyRoutes {
       writer.writeName("zone").writeString(node.zone());
       writer.writeName("state").writeString(node.state().name().toLowerCase(Locale.ROOT));
       writer.writeName("voter").writeBoolean(node.isVoter());
+      writer.writeName("share_percent").writeNumber(CopyShares.getPercent(state, node.id()));
       writer.writeName("copies").writeNumber(copyCounts.getOrDefault(node.id(), 0)).endObject();
     }
     return Response.createJson(status, writer.endArray().endObject());

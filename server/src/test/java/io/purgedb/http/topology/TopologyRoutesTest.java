@@ -3,6 +3,7 @@ package io.purgedb.http.topology;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.cluster.PendingLosses;
 import io.purgedb.http.HttpLimits;
@@ -39,6 +40,7 @@ final class TopologyRoutesTest {
                     : CompletableFuture.completedFuture(null),
             command -> PendingLosses.changeNodes(cluster, command))
         .addTo(routes);
+    SettingsRoutes.addTo(routes, cluster);
     cluster.createDatabase("db", 128);
     server = new TestServer(routes, cluster, HttpLimits.DEFAULT);
     client = server.connect();
@@ -64,6 +66,37 @@ final class TopologyRoutesTest {
     assertThat(topology.at("/moves/0").toString())
         .isEqualTo("{\"db\":\"db\",\"shard\":0,\"from\":2,\"to\":3,\"phase\":\"pre_copy\"}");
     assertThat(topology.at("/nodes/2/state").stringValue()).isEqualTo("lost");
+  }
+
+  @Test
+  void shareStartsMovesOnceAnotherNodeCanTakeCopies() throws IOException {
+    String body = "{\"node\":1,\"percent\":50}";
+    assertThat(client.sendJson("POST", PATH + "/share", body).status()).isEqualTo(409);
+    client.sendJson("POST", PATH, "{\"add\":[{\"id\":3,\"host\":\"n3\",\"port\":1}]}");
+    int queuedCount = getTopology().required("queued_moves").intValue();
+
+    assertThat(client.sendJson("POST", PATH + "/share", body).status()).isEqualTo(202);
+
+    assertThat(getTopology().at("/nodes/1/share_percent").intValue()).isEqualTo(50);
+    assertThat(getTopology().required("queued_moves").intValue()).isGreaterThan(queuedCount);
+    assertThat(client.sendJson("POST", PATH + "/share", "{\"node\":9,\"percent\":50}").status()).isEqualTo(404);
+    assertThat(client.sendJson("POST", PATH + "/share", "{\"node\":1,\"percent\":101}").status()).isEqualTo(400);
+  }
+
+  @Test
+  void settingsChangeOnlyIfAllAreValid() throws IOException {
+    String path = "/_cluster/settings";
+    String defaults = client.sendRequest("GET", path).text();
+
+    for (String invalid : List.of("\"placement_width\":3", "\"read_mode\":true", "\"stearing\":\"on\"")) {
+      TestConnection.Reply reply = client.sendJson("POST", path, "{\"steering\":\"off\"," + invalid + "}");
+      assertThat(reply.status()).isEqualTo(400);
+      assertThat(reply.text()).contains("expected one of");
+    }
+    assertThat(client.sendRequest("GET", path).text()).isEqualTo(defaults);
+
+    client.sendJson("POST", path, "{\"steering\":\"off\",\"placement_width\":8}");
+    assertThat(client.sendRequest("GET", path).text()).contains("\"steering\":\"off\"", "\"placement_width\":8");
   }
 
   @ParameterizedTest
