@@ -84,7 +84,10 @@ final class NodeCommand {
       @Mixin ConnectionOptions connection,
       @Option(names = "--no-wait", description = NO_WAIT_DESCRIPTION) boolean returnsAtOnce,
       @Parameters(index = "0", paramLabel = "ID", description = "A node id.") int nodeId,
-      @Parameters(index = "1", paramLabel = "PERCENT", description = "Its copies, from 0 to 100 percent of the mean.")
+      @Parameters(
+              index = "1",
+              paramLabel = "PERCENT",
+              description = "Its copies, from 0 to 100 percent of the mean.")
           int percent)
       throws IOException, InterruptedException {
     try (ApiClient client = connection.createClient()) {
@@ -181,7 +184,8 @@ final class NodeCommand {
           node.path("zone").asString(),
           node.path("state").asString(),
           node.path("voter").asBoolean() ? "yes" : "no",
-          node.path("copies") + describeShare(node.path("share_percent").asInt(CopyShares.FULL_PERCENT)));
+          node.path("copies")
+              + describeShare(node.path("share_percent").asInt(CopyShares.FULL_PERCENT)));
     }
     System.out.println(
         topology.path("stable").asBoolean()

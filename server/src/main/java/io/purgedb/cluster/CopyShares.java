@@ -28,7 +28,10 @@ public final class CopyShares {
         long groupSize = countExchangingNodes(nodes, node);
         offsetFractions.put(
             node.id(),
-            (1 - (double) percent / FULL_PERCENT) * groupSize / Math.max(1, groupSize - 1) / nodes.size());
+            (1 - (double) percent / FULL_PERCENT)
+                * groupSize
+                / Math.max(1, groupSize - 1)
+                / nodes.size());
       }
     }
   }
@@ -50,19 +53,26 @@ public final class CopyShares {
       throw DatabaseException.createConflict("A share of copies needs feature level 7.");
     }
     if (percent < FULL_PERCENT
-        && (nodes.size() <= Placement.getCopyCount(nodes.size()) || countExchangingNodes(nodes, node) < 2)) {
+        && (nodes.size() <= Placement.getCopyCount(nodes.size())
+            || countExchangingNodes(nodes, node) < 2)) {
       throw DatabaseException.createConflict(
           "No other node can take copies of node " + nodeId + ". Add one to its zone first.");
     }
     String name = PROPERTY_PREFIX + nodeId;
     return new MetadataCommand.SetClusterProperty(
-        name, state.properties().get(name), percent == FULL_PERCENT ? null : Integer.toString(percent));
+        name,
+        state.properties().get(name),
+        percent == FULL_PERCENT ? null : Integer.toString(percent));
   }
 
-  /** Returns by node id what to add to its part of {@code copyCount} copies. A node at its full share is absent. */
+  /**
+   * Returns by node id what to add to its part of {@code copyCount} copies. A node at its full
+   * share is absent.
+   */
   Map<Integer, Integer> computeOffsets(int copyCount) {
     Map<Integer, Integer> offsets = new HashMap<>();
-    offsetFractions.forEach((nodeId, fraction) -> offsets.put(nodeId, (int) (fraction * copyCount)));
+    offsetFractions.forEach(
+        (nodeId, fraction) -> offsets.put(nodeId, (int) (fraction * copyCount)));
     return offsets;
   }
 

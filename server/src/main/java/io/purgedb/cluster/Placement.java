@@ -90,7 +90,11 @@ public final class Placement {
    * {@link PlacementWidener} then mixes the sets.
    */
   private static List<List<Integer>> placeShards(
-      Collection<NodeInfo> nodes, Map<String, DatabaseInfo> databases, int shardCount, int width, Map<Integer, Integer> offsetsByNodeId) {
+      Collection<NodeInfo> nodes,
+      Map<String, DatabaseInfo> databases,
+      int shardCount,
+      int width,
+      Map<Integer, Integer> offsetsByNodeId) {
     int copyCount = getCopyCount(nodes.size());
     if (nodes.size() < copyCount) {
       throw DatabaseException.createBadRequest(
@@ -98,7 +102,8 @@ public final class Placement {
     }
     List<Candidate> candidates = interleaveDomains(nodes);
     Map<Integer, Integer> quotas =
-        computeQuotas(candidates, DatabaseTable.copyOf(databases), offsetsByNodeId, shardCount, copyCount);
+        computeQuotas(
+            candidates, DatabaseTable.copyOf(databases), offsetsByNodeId, shardCount, copyCount);
     // Nodes that are adjacent in the interleaved order get equal quotas. This order gives them the
     // same shards too, so they form one replica set.
     candidates.sort(
@@ -134,10 +139,15 @@ public final class Placement {
 
   /** Gives each new copy to the node with the fewest copies whose domain is below its limit. */
   private static Map<Integer, Integer> computeQuotas(
-      List<Candidate> candidates, DatabaseTable databases, Map<Integer, Integer> offsetsByNodeId, int shardCount, int copyCount) {
+      List<Candidate> candidates,
+      DatabaseTable databases,
+      Map<Integer, Integer> offsetsByNodeId,
+      int shardCount,
+      int copyCount) {
     Map<Integer, Integer> loads = new HashMap<>(offsetsByNodeId);
     for (Candidate candidate : candidates) {
-      loads.merge(candidate.node().id(), databases.getCopyCount(candidate.node().id()), Integer::sum);
+      loads.merge(
+          candidate.node().id(), databases.getCopyCount(candidate.node().id()), Integer::sum);
     }
     int domainCount = (int) candidates.stream().filter(candidate -> candidate.rank() == 0).count();
     int domainLimit = shardCount * Math.ceilDiv(copyCount, domainCount);

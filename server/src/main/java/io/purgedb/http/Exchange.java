@@ -60,7 +60,8 @@ final class Exchange {
     this.server = server;
     this.connection = connection;
     this.head = head;
-    accounting = new RequestAccounting(server.authorizer.getObserver());
+    accounting =
+        new RequestAccounting(server.authorizer.getObserver(), connection.estimateArrivalNanos());
   }
 
   void start() {

@@ -47,6 +47,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     DEADLINE
   }
 
+  /** The kernel measures the age of input in ticks of up to this length. */
+  private static final long MIN_INPUT_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private static final long LINGER_SECONDS = 5;
   private static final int MIN_PROGRESSIVE_WRITE_BYTES = 64 << 10;
 
@@ -120,6 +123,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     if (!isAuthenticated) {
       isAuthenticated = server.connections.markAuthenticated(channel, accountName);
     }
+  }
+
+  /**
+   * Returns when the latest input reached the socket. Only a loop that was idle or delayed asks the
+   * kernel, so a busy one pays for no system call.
+   */
+  long estimateArrivalNanos() {
+    long nowNanos = System.nanoTime();
+    long maxAgeNanos = loop.getMaxInputAgeNanos(nowNanos);
+    if (maxAgeNanos <= MIN_INPUT_AGE_NANOS || !channel.isActive()) {
+      return nowNanos;
+    }
+    long ageNanos =
+        TimeUnit.MILLISECONDS.toNanos(((EpollSocketChannel) channel).tcpInfo().lastDataRecv());
+    return ageNanos <= MIN_INPUT_AGE_NANOS ? nowNanos : nowNanos - Math.min(ageNanos, maxAgeNanos);
   }
 
   /** Call it once for each response. A close would lose the later requests of a pipeline. */

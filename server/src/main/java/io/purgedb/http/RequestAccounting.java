@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** Counts one request in its concurrency limit and in the metrics, at most once in each. */
 final class RequestAccounting {
   private final RequestObserver observer;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos;
 
   /** Counts the request from the end of its body to the start of its response, or to its feed. */
   private @Nullable ConcurrencyLimit limit;
@@ -16,7 +16,8 @@ final class RequestAccounting {
   /** The status of the response until the observer has been told of it, and otherwise 0. */
   private int unreportedStatus;
 
-  RequestAccounting(RequestObserver observer) {
+  RequestAccounting(RequestObserver observer, long arrivalNanos) {
+    startNanos = arrivalNanos;
     this.observer = observer;
   }
 

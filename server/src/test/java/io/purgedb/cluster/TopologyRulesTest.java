@@ -2,8 +2,8 @@ package io.purgedb.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static org.assertj.core.api.Assertions.within;
+
 import io.netty.buffer.Unpooled;
 import io.purgedb.cluster.MetadataCommand.AdvanceMoves;
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
@@ -41,7 +41,8 @@ final class TopologyRulesTest {
 
   @ParameterizedTest
   @CsvSource({"4,0,50", "6,3,50", "6,3,0", "12,3,25", "12,4,75", "60,3,50"})
-  void nodeKeepsItsShareOfLargeSmallAndLaterDatabasesAndRegainsItsCopies(int nodeCount, int zones, int percent) {
+  void nodeKeepsItsShareOfLargeSmallAndLaterDatabasesAndRegainsItsCopies(
+      int nodeCount, int zones, int percent) {
     createCluster(nodeCount, zones);
     IntStream.range(0, 100).forEach(index -> service.createDatabase("small" + index, 1));
     int initialCount = countCopies(1);
@@ -64,7 +65,8 @@ final class TopologyRulesTest {
     for (int round = 0; round < 40; round++) {
       int nodeCount = random.nextInt(6, 14);
       createCluster(nodeCount, List.of(0, 3, 4).get(round % 3));
-      IntStream.range(0, 10).forEach(index -> service.createDatabase("db" + index, random.nextInt(1, 9)));
+      IntStream.range(0, 10)
+          .forEach(index -> service.createDatabase("db" + index, random.nextInt(1, 9)));
       for (int count = 0; count < 8; count++) {
         setShare(random.nextInt(nodeCount), random.nextInt(101));
         advanceSomeMoves();

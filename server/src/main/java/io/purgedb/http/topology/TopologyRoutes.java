@@ -1,8 +1,8 @@
 package io.purgedb.http.topology;
 
-import io.purgedb.cluster.CopyShares;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.CopyShares;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.MetadataService;

@@ -89,6 +89,11 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
     nettyLoop.pacingCondition = condition;
   }
 
+  /** Returns an upper bound of how long the input that this loop now reads has waited. */
+  public long getMaxInputAgeNanos(long nowNanos) {
+    return nowNanos - nettyLoop.getPreviousPollNanos();
+  }
+
   /** Returns the same thread as a Netty event loop, to register channels on. */
   public IoEventLoop getNettyLoop() {
     return nettyLoop;

@@ -41,6 +41,7 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   private long windowStartCpuNanos;
   private long suspendedUntilNanos = windowStartNanos;
   private long lastPollNanos;
+  private long previousPollNanos;
   private long ioNanos;
   private boolean isPacing;
 
@@ -61,12 +62,20 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
       LockSupport.parkNanos(remainingNanos);
       nowNanos += remainingNanos;
     }
+    previousPollNanos = lastPollNanos;
     lastPollNanos = nowNanos;
     // With queued tasks the poll does not block, so its duration is the time of the I/O handlers.
     boolean hasBacklog = scheduler.hasTasks();
     int eventCount = super.runIo();
     ioNanos = hasBacklog ? System.nanoTime() - nowNanos : 0;
     return eventCount;
+  }
+
+  /**
+   * Returns when the poll before the latest one started. Input that the latest one found is newer.
+   */
+  long getPreviousPollNanos() {
+    return previousPollNanos;
   }
 
   @Override

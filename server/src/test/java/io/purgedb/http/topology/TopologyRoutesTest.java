@@ -3,7 +3,6 @@ package io.purgedb.http.topology;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.cluster.PendingLosses;
 import io.purgedb.http.HttpLimits;
@@ -13,6 +12,7 @@ import io.purgedb.http.TestConnection;
 import io.purgedb.http.TestServer;
 import io.purgedb.model.DatabaseException;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,8 +79,10 @@ final class TopologyRoutesTest {
 
     assertThat(getTopology().at("/nodes/1/share_percent").intValue()).isEqualTo(50);
     assertThat(getTopology().required("queued_moves").intValue()).isGreaterThan(queuedCount);
-    assertThat(client.sendJson("POST", PATH + "/share", "{\"node\":9,\"percent\":50}").status()).isEqualTo(404);
-    assertThat(client.sendJson("POST", PATH + "/share", "{\"node\":1,\"percent\":101}").status()).isEqualTo(400);
+    assertThat(client.sendJson("POST", PATH + "/share", "{\"node\":9,\"percent\":50}").status())
+        .isEqualTo(404);
+    assertThat(client.sendJson("POST", PATH + "/share", "{\"node\":1,\"percent\":101}").status())
+        .isEqualTo(400);
   }
 
   @Test
@@ -88,15 +90,18 @@ final class TopologyRoutesTest {
     String path = "/_cluster/settings";
     String defaults = client.sendRequest("GET", path).text();
 
-    for (String invalid : List.of("\"placement_width\":3", "\"read_mode\":true", "\"stearing\":\"on\"")) {
-      TestConnection.Reply reply = client.sendJson("POST", path, "{\"steering\":\"off\"," + invalid + "}");
+    for (String invalid :
+        List.of("\"placement_width\":3", "\"read_mode\":true", "\"stearing\":\"on\"")) {
+      TestConnection.Reply reply =
+          client.sendJson("POST", path, "{\"steering\":\"off\"," + invalid + "}");
       assertThat(reply.status()).isEqualTo(400);
       assertThat(reply.text()).contains("expected one of");
     }
     assertThat(client.sendRequest("GET", path).text()).isEqualTo(defaults);
 
     client.sendJson("POST", path, "{\"steering\":\"off\",\"placement_width\":8}");
-    assertThat(client.sendRequest("GET", path).text()).contains("\"steering\":\"off\"", "\"placement_width\":8");
+    assertThat(client.sendRequest("GET", path).text())
+        .contains("\"steering\":\"off\"", "\"placement_width\":8");
   }
 
   @ParameterizedTest
