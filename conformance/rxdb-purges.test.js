@@ -18,6 +18,11 @@ const { RxDbStore } = require('../clients/node/rxdb-store');
 const { Database, createDatabase, createLeaf, createRevision } = require('./client');
 const { createBackupActions, createRxDbDevice, defineTest, saveOrder, waitUntil } = require('./device-fixtures');
 
+/** Makes the server store an upload as it does at feature level 6. */
+function omitCreationTokens(init) {
+  return { ...init, body: init.body.replace(/,"_creation_token":"[^"]*"/g, '') };
+}
+
 /** Returns a device whose checks run only on request. */
 async function createDevice(context, clinic, settings) {
   const { records, sendRequest, startReplication, waitForFeeds } = await createRxDbDevice(context, clinic, settings);
@@ -51,7 +56,7 @@ async function createDevice(context, clinic, settings) {
       return startedAt === confirmedAt;
     },
     /** Syncs until the server has stored an upload, whose response does not arrive. */
-    async loseResponse(options) {
+    async loseResponse({ omitsToken = false, ...options } = {}) {
       const { promise, resolve } = createDeferred();
       let isOffline = false;
       device.startSync({
@@ -60,7 +65,7 @@ async function createDevice(context, clinic, settings) {
           if (isOffline) throw new TypeError('the device is offline');
           const isUpload = url.includes('_bulk_docs');
           isOffline = isUpload;
-          const response = await sendRequest(url, init);
+          const response = await sendRequest(url, isUpload && omitsToken ? omitCreationTokens(init) : init);
           // The body of a pending pull can report the upload before its response arrives.
           await response.clone().arrayBuffer();
           if (isUpload) resolve();
@@ -163,7 +168,7 @@ defineTest('RxDB does not write a purged document back after a lost response or 
   const device = await createDevice(context, clinic);
   await device.syncOnce();
   await device.setNote('c1:uploaded', 'secret');
-  await device.loseResponse();
+  await device.loseResponse({ omitsToken: true });
   await device.replication.remove();
   await database.fetchJson('POST', '/_purge', { 'c1:downloaded': '*', 'c1:uploaded': '*' });
 
@@ -182,17 +187,32 @@ defineTest('RxDB does not write a purged document back after a lost response or 
   assert.deepEqual([(await clinic.fetchJson('GET', '/_changes')).results, await device.records.storageInstance.findDocumentsById(['c1:downloaded', 'c1:uploaded'], true)], [[], []]);
 });
 
-defineTest('expected failure D156: RxDB removes a purged upload without a response', async ({ context, database, clinic }) => {
+defineTest('RxDB removes a purged upload without a response', async ({ context, database, clinic }) => {
   const device = await createDevice(context, clinic);
   await device.setNote('c1:1', 'secret');
   await device.loseResponse();
   await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
 
   await device.startSync();
+
+  assert.deepEqual([await device.runCheck(), await device.getNote('c1:1'), await listNotes(clinic)], [true, undefined, []]);
+});
+
+defineTest('RxDB removes an edit of a purged upload without a response, but not a later creation', async ({ context, database, clinic }) => {
+  const device = await createDevice(context, clinic);
+  // The helper tells an edit from a creation only once it has started.
+  await device.syncOnce();
+  await device.records.bulkInsert([{ id: 'c1:edited', note: 'secret' }, { id: 'c1:recreated', note: 'secret' }]);
+  await device.loseResponse();
+  await device.setNote('c1:edited', 'secret edit');
+  await device.records.bulkRemove(['c1:recreated']);
+  await device.records.insert({ id: 'c1:recreated', note: 'valid' });
+  await database.fetchJson('POST', '/_purge', { 'c1:edited': '*', 'c1:recreated': '*' });
+
+  await device.startSync();
   await device.runCheck();
 
-  const note = await device.getNote('c1:1');
-  assert.throws(() => assert.equal(note, undefined), assert.AssertionError, 'D156 is fixed, so this test must assert the note directly');
+  assert.deepEqual([await device.getNote('c1:edited'), await device.getNote('c1:recreated')], [undefined, 'valid']);
 });
 
 defineTest('RxDB removes a purged upload without a response that a check has seen on the server', async ({ context, database, clinic }) => {
@@ -1466,34 +1486,41 @@ for (const [suffix, settings] of Object.entries({ '': {}, ' after a lost respons
   });
 }
 
-defineTest('RxDB does not repeat a creation that conflicted with its own duplicate before a purge', async ({ context, database, clinic }) => {
-  const device = await createDevice(context, clinic);
-  await device.syncOnce();
-  await device.setNote('c1:1', 'secret');
-  let isDuplicated = false;
+for (const hasToken of [false, true]) {
+  defineTest(`RxDB does not repeat a creation that conflicted with its own duplicate before a purge, ${hasToken ? 'with' : 'without'} a stored token`, async ({ context, database, clinic }) => {
+    const device = await createDevice(context, clinic);
+    await device.syncOnce();
+    await device.setNote('c1:1', 'secret');
+    let isDuplicated = false;
 
-  await device.syncOnce({
-    pull: undefined,
-    async fetch(url, init) {
-      if (isDuplicated || !url.includes('_bulk_docs')) return device.sendRequest(url, init);
-      isDuplicated = true;
-      await (await device.sendRequest(url, init)).text();
-      return device.sendRequest(url, init).finally(() => database.fetchJson('POST', '/_purge', { 'c1:1': '*' }));
-    },
+    await device.syncOnce({
+      pull: undefined,
+      async fetch(url, init) {
+        if (isDuplicated || !url.includes('_bulk_docs')) return device.sendRequest(url, init);
+        isDuplicated = true;
+        const upload = hasToken ? init : omitCreationTokens(init);
+        await (await device.sendRequest(url, upload)).text();
+        return device.sendRequest(url, upload).finally(() => database.fetchJson('POST', '/_purge', { 'c1:1': '*' }));
+      },
+    });
+
+    assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [[], hasToken ? [] : ['c1:1']]);
+    await device.startSync();
+    assert.deepEqual([await device.runCheck(), await device.getNote('c1:1'), await listNotes(clinic)], [hasToken, hasToken ? undefined : 'secret', []]);
   });
+}
 
-  assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [[], ['c1:1']]);
-});
+for (const [release, unknownNames] of [['0.5.0', ['_if_purge_state', '_creation_token']], ['0.6.0', ['_creation_token']]]) {
+  defineTest(`RxDB uploads a creation to a node that refuses ${unknownNames.join(' and ')}, as those of ${release} do`, async ({ context, clinic }) => {
+    const device = await createDevice(context, clinic);
+    await device.setNote('c1:1', 'valid');
+    const createRefusal = (name) => name && Response.json({ error: 'doc_validation', reason: `docs[0]: Bad special document member: ${name}` }, { status: 400 });
 
-defineTest('RxDB uploads a creation to a node that refuses _if_purge_state, as those of 0.5.0 do', async ({ context, clinic }) => {
-  const device = await createDevice(context, clinic);
-  await device.setNote('c1:1', 'valid');
-  const createRefusal = () => Response.json({ error: 'doc_validation', reason: 'docs[0]: Bad special document member: _if_purge_state' }, { status: 400 });
+    await device.syncOnce({ fetch: async (url, init) => createRefusal(unknownNames.find((name) => init?.body?.includes(name))) ?? device.sendRequest(url, init) });
 
-  await device.syncOnce({ fetch: async (url, init) => (init?.body?.includes('_if_purge_state') ? createRefusal() : device.sendRequest(url, init)) });
-
-  assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [['valid'], []]);
-});
+    assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [['valid'], []]);
+  });
+}
 
 test('devices: _if_purge_state also applies to a user whose tombstone has outlasted the purge', async () => {
   const users = new Database(process.env.COUCH_URL, '_users');

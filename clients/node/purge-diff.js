@@ -4,13 +4,14 @@
 
 /**
  * @typedef {{url: string, fetch?: typeof fetch}} Endpoint
- * @typedef {{start: number, ids: string[], doc?: object | null}} History
+ * @typedef {{start: number, ids: string[], doc?: object | null, creation_token?: string}} History
  *
  * @typedef {object} DiffRow
  * @property {string[]} purged
  * @property {string[]} refused
  * @property {string[]} leaves
  * @property {boolean} [lost]
+ * @property {boolean} [purged_creation]
  * @property {boolean} [standing]
  * @property {string} [purge_state]
  */

@@ -83,8 +83,17 @@ async function createQuestion(store, entry) {
   const base = record.base && { ...parseRevision(record.base.rev), doc: hasOtherTombstone(entry) ? { _deleted: true } : toBody(baseState) };
   const hasOtherContent = isEdited || !base || (hasOtherTombstone(entry) && hasBody(localState));
   const local = hasOtherContent && { ...isEdited && base ? { start: base.start + 1, ids: [UNKNOWN_HASH, ...base.ids] } : { start: 1, ids: [UNKNOWN_HASH] }, doc: toBody(localState) };
+  const creationToken = findCreationToken(entry);
+  if (local && creationToken) local.creation_token = creationToken;
   const merged = (record.mergedRevs ?? []).filter((rev) => rev !== record.base?.rev).map(parseRevision);
   return { entry, serverId: record.serverId ?? localState?.[store.primaryPath] ?? id, isEdited, base, local, merged };
+}
+
+/** Returns the token of an unanswered upload of the creation from which the local document derives. @param {Entry} entry */
+function findCreationToken({ doc, digest, record }) {
+  const creationId = doc?._meta.purgedbCreation ?? null;
+  const isSource = (upload) => (creationId === null ? upload.digest === digest : upload.creationId === creationId);
+  return doc && record.uploads?.find((upload) => upload.creationToken && isSource(upload))?.creationToken;
 }
 
 /** @param {Awaited<ReturnType<typeof createQuestion>>} question @param {DiffRow} row @returns {Decision['action']} */
@@ -101,6 +110,7 @@ function selectAction({ entry, isEdited, base, local, merged }, row) {
   const mayBeCreation = isEdited && (record.mayBeCreation || isUnsentCreation(entry));
 
   if (!doc && !assumedState) return hasPurges && row.leaves.length === 0 ? 'remove' : 'keep';
+  if (row.purged_creation) return 'remove';
   if (base && !isEdited) {
     // RxDB fills an empty tombstone with the fields of an earlier revision.
     if (baseStatus === 'purged' || (local && (hasPurges || localStatus))) return 'remove';
@@ -133,4 +143,4 @@ function recordDenial(record, { entry, row }) {
   record.denial = { digest: entry.digest, localRev: entry.doc._rev, isStanding: row.standing || isRefusedByOrder(entry, record.denial) };
 }
 
-module.exports = { UNKNOWN_HASH, UNKNOWN_PURGE_STATE, WITHHELD_REASON, applyPushModifier, decideActions, recordDenial, toServerBody, toServerForm };
+module.exports = { UNKNOWN_HASH, UNKNOWN_PURGE_STATE, WITHHELD_REASON, applyPushModifier, decideActions, findCreationToken, recordDenial, toServerBody, toServerForm };

@@ -22,7 +22,7 @@ const { migrateDigests, recordObservations, waitForMigration } = require('./rxdb
  * @property {string} [formerDigest] If this device uploaded it, the digest of the replication state before that.
  * @property {number | null} [creationId] If this device uploaded it, the creation from which it derives.
  *
- * @typedef {Pick<Version, 'digest' | 'bodyDigest' | 'localAttachments' | 'serverDigest' | 'formerDigest' | 'creationId'> & {purgeState: string}} Upload
+ * @typedef {Pick<Version, 'digest' | 'bodyDigest' | 'localAttachments' | 'serverDigest' | 'formerDigest' | 'creationId'> & {purgeState: string, creationToken?: string}} Upload
  *
  * @typedef {object} SyncRecord
  * @property {string} [serverId]

@@ -7,7 +7,7 @@ const { couchDBDocToRxDocData, couchSwapPrimaryToId } = require('rxdb/plugins/re
 const { reportDenial, retryChangedDocuments } = require('./purge-checks');
 const { isolateInvalidItems, postJson } = require('./purge-diff');
 const { findAttachmentChanges, findObsoleteRemovals, mergeAttachments } = require('./rxdb-attachments');
-const { UNKNOWN_PURGE_STATE, WITHHELD_REASON, decideActions, recordDenial } = require('./rxdb-decisions');
+const { UNKNOWN_PURGE_STATE, WITHHELD_REASON, decideActions, findCreationToken, recordDenial } = require('./rxdb-decisions');
 const { addDownload, computeServerDigests, fetchWinners, isEmptyTombstone, listAncestors, parseDownload, recordDownloads } = require('./rxdb-downloads');
 const { createResend, hasLostBase } = require('./rxdb-resends');
 const { acceptStoredDownload, descendsFrom, inheritsAttachments, setBase, supersedesRevision } = require('./rxdb-store');
@@ -16,7 +16,7 @@ const { acceptStoredDownload, descendsFrom, inheritsAttachments, setBase, supers
  * @typedef {import('./rxdb-decisions').Decision} Decision
  * @typedef {{newDocumentState: any, assumedMasterState?: any}} PushRow The states have passed the push modifier.
  * @typedef {Decision & {pushRow: PushRow, winner?: any, loadedOrigin: string}} Write
- * @typedef {Write & {serverDoc: any, removesAttachments: boolean, version: Omit<import('./rxdb-store').Version, 'rev' | 'ancestors'>}} EncodedWrite
+ * @typedef {Write & {serverDoc: any, removesAttachments: boolean, creationToken?: string, version: Omit<import('./rxdb-store').Version, 'rev' | 'ancestors'>}} EncodedWrite
  */
 
 /** The errors of a row of `_bulk_docs` that a repetition cannot cure. */
@@ -177,7 +177,8 @@ class RxDbUploader {
     const { digest, bodyDigest, localAttachments } = entry;
     const origin = { formerDigest: entry.assumedDigest, creationId: entry.doc._meta.purgedbCreation };
     const removesAttachments = Object.keys(serverAttachments ?? {}).some((name) => !Object.hasOwn(_attachments, name));
-    return { ...write, serverDoc, removesAttachments, version: serverDoc && { digest, bodyDigest, localAttachments, ...await computeServerDigests(this.store, serverDoc), ...origin } };
+    const creationToken = serverDoc && isCreation({ serverDoc }) ? findCreationToken(entry) ?? createToken() : undefined;
+    return { ...write, serverDoc, removesAttachments, creationToken, version: serverDoc && { digest, bodyDigest, localAttachments, ...await computeServerDigests(this.store, serverDoc), ...origin } };
   }
 
   /** Returns the ids whose winner or record has changed. @param {EncodedWrite[]} writes Either all or none are resends. */
@@ -230,7 +231,7 @@ class RxDbUploader {
     const writesById = new Map(writes.map((write) => [write.entry.id, write]));
     await this.store.updateRecords([...writesById.keys()], (storedEntry) => {
       const { id, doc, record } = storedEntry;
-      const { entry, serverId, row, version, loadedOrigin } = writesById.get(id);
+      const { entry, serverId, row, version, creationToken, loadedOrigin } = writesById.get(id);
       if (!doc || ![loadedOrigin, describeOrigin(entry)].includes(describeOrigin(storedEntry))) return void outdatedIds.add(id);
       outdatedIds.delete(id);
       // A record without `serverId` may have been erased since it was loaded.
@@ -238,7 +239,7 @@ class RxDbUploader {
         setBase(record, entry.record.base);
         record.omittedAttachments = entry.record.omittedAttachments;
       }
-      const upload = { ...version, purgeState: row.purge_state };
+      const upload = { ...version, purgeState: row.purge_state, creationToken };
       Object.assign(record, { serverId, uploads: [...record.uploads?.filter(({ digest }) => digest !== entry.digest) ?? [], upload] });
     });
     return outdatedIds;
@@ -260,16 +261,25 @@ class RxDbUploader {
     }
   }
 
-  /** A delayed creation must not follow the purge of its repetition, so it names the purge state of its decision. @param {EncodedWrite[]} writes */
-  async #postUpdates(writes) {
-    const postDocs = (docs) => postJson(this.store.replication, '_bulk_docs', { docs }, UPLOAD_INIT);
-    const hasCondition = (write) => isCreation(write) && write.row.purge_state !== UNKNOWN_PURGE_STATE;
+  /**
+   * A delayed creation must not follow the purge of its repetition, so it names the purge state of its decision.
+   * Its token lets a check prove the purge of a creation whose response was lost.
+   *
+   * @param {EncodedWrite[]} writes @param {string[]} [omittedNames] The members that a node has refused.
+   */
+  async #postUpdates(writes, omittedNames = []) {
+    const addMembers = ({ serverDoc, row, creationToken }) => {
+      if (!isCreation({ serverDoc }) || row.purge_state === UNKNOWN_PURGE_STATE) return serverDoc;
+      const members = Object.entries({ _if_purge_state: row.purge_state, _creation_token: creationToken });
+      return { ...serverDoc, ...Object.fromEntries(members.filter(([name]) => !omittedNames.includes(name))) };
+    };
     try {
-      return await postDocs(writes.map((write) => (hasCondition(write) ? { ...write.serverDoc, _if_purge_state: write.row.purge_state } : write.serverDoc)));
+      return await postJson(this.store.replication, '_bulk_docs', { docs: writes.map(addMembers) }, UPLOAD_INIT);
     } catch (error) {
-      // A node before release 0.6.0 stores nothing of such a request. The next one may reach a later node.
-      if (error.status !== 400 || !error.message.includes('Bad special document member: _if_purge_state')) throw error;
-      return postDocs(writes.map(({ serverDoc }) => serverDoc));
+      // A node of an earlier release stores nothing of such a request. The next one may reach a later node.
+      const [, name] = /Bad special document member: (_if_purge_state|_creation_token)/.exec(error.message) ?? [];
+      if (error.status !== 400 || !name || omittedNames.includes(name)) throw error;
+      return this.#postUpdates(writes, [...omittedNames, name]);
     }
   }
 
@@ -301,6 +311,10 @@ class RxDbUploader {
     const resultsById = new Map(results.map((result) => [result[0].entry.id, result]));
     if (results.length > 0) await this.store.updateRecords([...resultsById.keys()], ({ id, record }) => modifyRecord(record, ...resultsById.get(id)));
   }
+}
+
+function createToken() {
+  return crypto.getRandomValues(new Uint32Array(4)).join('-');
 }
 
 /** Returns text that changes with each upload, replacement or creation of the document. @param {import('./rxdb-store').Entry} entry */

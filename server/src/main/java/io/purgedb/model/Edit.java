@@ -23,12 +23,18 @@ public sealed interface Edit {
    * @param expectedPurgeState makes such a write a conflict if the document has purges and another
    *     {@link ExternalLeafStatus#formatPurgeState purge state}. No message carries it: the
    *     coordinator tests it before it accepts another {@link EditAssumptions assumption}
+   * @param creationHash the {@link TreeMarkers#hashCreationToken} of a creation, or 0. A message
+   *     carries it only from feature level 7
    */
   record Update(
-      byte[] id, @Nullable Revision parent, Content content, @Nullable String expectedPurgeState)
+      byte[] id,
+      @Nullable Revision parent,
+      Content content,
+      @Nullable String expectedPurgeState,
+      int creationHash)
       implements Edit {
     public Update(byte[] id, @Nullable Revision parent, Content content) {
-      this(id, parent, content, null);
+      this(id, parent, content, null, 0);
     }
 
     /** Returns the error for a {@code document} that fails {@code expectedPurgeState}, or null. */
@@ -43,7 +49,11 @@ public sealed interface Edit {
     }
 
     public Update withContent(Content replacement) {
-      return new Update(id, parent, replacement, expectedPurgeState);
+      return new Update(id, parent, replacement, expectedPurgeState, creationHash);
+    }
+
+    public Update withoutCreationHash() {
+      return new Update(id, parent, content, expectedPurgeState, 0);
     }
   }
 

@@ -23,8 +23,11 @@ public final class EditCodec {
   private static final int REPLICATE = 2;
   private static final int PURGE = 3;
   private static final int PURGE_ALL = 4;
+  private static final int CREATE_WITH_HASH = 5;
   private static final int ADD_LEAF = 0;
   private static final int ADD_COVERS = 1;
+  private static final int ADD_LEAF_WITH_STEMMED_ROOT = 2;
+  private static final int ADD_LEAF_WITH_MARKER = 3;
 
   private EditCodec() {}
 
@@ -33,9 +36,12 @@ public final class EditCodec {
     switch (edit) {
       case Edit.Update update -> {
         Revision parent = update.parent();
-        buffer.writeByte(parent == null ? CREATE : UPDATE);
         if (parent != null) {
-          writeRevision(buffer, parent);
+          writeRevision(buffer.writeByte(UPDATE), parent);
+        } else if (update.creationHash() != 0) {
+          buffer.writeByte(CREATE_WITH_HASH).writeInt(update.creationHash());
+        } else {
+          buffer.writeByte(CREATE);
         }
         writeContent(buffer, update.content());
       }
@@ -57,6 +63,10 @@ public final class EditCodec {
     int tag = buffer.readByte();
     return switch (tag) {
       case CREATE -> new Edit.Update(id, null, readContent(buffer));
+      case CREATE_WITH_HASH -> {
+        int creationHash = buffer.readInt();
+        yield new Edit.Update(id, null, readContent(buffer), null, creationHash);
+      }
       case UPDATE -> new Edit.Update(id, readRevision(buffer), readContent(buffer));
       case REPLICATE -> new Edit.Replicate(id, readRevisions(buffer), readContent(buffer));
       case PURGE -> new Edit.Purge(id, readRevisions(buffer));
@@ -71,7 +81,12 @@ public final class EditCodec {
     writeBytes(buffer, mutation.id());
     switch (mutation) {
       case Mutation.AddLeaf addLeaf -> {
-        writeRevisions(buffer.writeByte(ADD_LEAF), addLeaf.path());
+        switch (addLeaf.treeMarker()) {
+          case 0 -> buffer.writeByte(ADD_LEAF);
+          case Mutation.AddLeaf.STEMMED_ROOT_MARKER -> buffer.writeByte(ADD_LEAF_WITH_STEMMED_ROOT);
+          default -> buffer.writeByte(ADD_LEAF_WITH_MARKER).writeInt(addLeaf.treeMarker());
+        }
+        writeRevisions(buffer, addLeaf.path());
         writeVarLong(buffer, addLeaf.epoch());
         writeContent(buffer, addLeaf.content());
         writeVarLong(buffer, addLeaf.revsLimit());
@@ -87,17 +102,24 @@ public final class EditCodec {
     byte[] id = readBytes(buffer);
     int tag = buffer.readByte();
     return switch (tag) {
-      case ADD_LEAF ->
-          new Mutation.AddLeaf(
-              id,
-              readRevisions(buffer),
-              readVarInt(buffer),
-              readContent(buffer),
-              readVarInt(buffer),
-              readVarLong(buffer),
-              Encoding.readList(buffer, Exemption::readExemption));
+      case ADD_LEAF -> readAddLeaf(buffer, id, 0);
+      case ADD_LEAF_WITH_STEMMED_ROOT ->
+          readAddLeaf(buffer, id, Mutation.AddLeaf.STEMMED_ROOT_MARKER);
+      case ADD_LEAF_WITH_MARKER -> readAddLeaf(buffer, id, buffer.readInt());
       case ADD_COVERS -> new Mutation.AddCovers(id, readCovers(buffer));
       default -> throw new IllegalArgumentException("unknown mutation tag " + tag);
     };
+  }
+
+  private static Mutation readAddLeaf(ByteBuf buffer, byte[] id, int treeMarker) {
+    return new Mutation.AddLeaf(
+        id,
+        readRevisions(buffer),
+        readVarInt(buffer),
+        readContent(buffer),
+        readVarInt(buffer),
+        readVarLong(buffer),
+        Encoding.readList(buffer, Exemption::readExemption),
+        treeMarker);
   }
 }

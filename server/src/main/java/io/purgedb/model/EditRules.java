@@ -28,15 +28,31 @@ public final class EditRules {
     return edit instanceof Edit.Replicate || edit instanceof Edit.Purge;
   }
 
+  /** Returns the verdict at feature level 7. Only its mutation depends on the level. */
   public static Verdict evaluate(Document document, Edit edit, int revsLimit) {
-    return switch (edit) {
-      case Edit.Update update ->
-          evaluateUpdate(document, update, document.isLocal() ? LOCAL_REVS_LIMIT : revsLimit);
-      case Edit.Replicate replicate ->
-          limitStateSize(document, evaluateReplicate(document, replicate, revsLimit));
-      case Edit.Purge purge -> PurgeRules.evaluatePurge(document, purge);
-      case Edit.PurgeAll purge -> PurgeRules.evaluatePurgeAll(document, purge);
-    };
+    return evaluate(document, edit, revsLimit, true);
+  }
+
+  public static Verdict evaluate(Document document, Edit edit, int revsLimit, boolean hasLevel7) {
+    Verdict verdict =
+        switch (edit) {
+          case Edit.Update update ->
+              evaluateUpdate(document, update, document.isLocal() ? LOCAL_REVS_LIMIT : revsLimit);
+          case Edit.Replicate replicate ->
+              limitStateSize(document, evaluateReplicate(document, replicate, revsLimit));
+          case Edit.Purge purge -> PurgeRules.evaluatePurge(document, purge, hasLevel7);
+          case Edit.PurgeAll purge -> PurgeRules.evaluatePurgeAll(document, purge, hasLevel7);
+        };
+    return hasLevel7
+            && !document.isLocal()
+            && verdict instanceof Verdict.Admitted(Mutation.AddLeaf write, EditResult result)
+        ? new Verdict.Admitted(
+            write.withTreeMarker(
+                edit instanceof Edit.Update update && update.creationHash() != 0
+                    ? update.creationHash()
+                    : Mutation.AddLeaf.STEMMED_ROOT_MARKER),
+            result)
+        : verdict;
   }
 
   /**

@@ -18,12 +18,14 @@ import java.util.stream.Stream;
  * @param removedLives the timeline and epoch of each life that a purge on another timeline found
  *     and removed, sorted and distinct. The root hash of a replicated tree stands for its unknown
  *     timeline, with the value 0. The hash of one purged revision has the value 1. A larger value
- *     is the target of a link of {@link KeptRoots} from that hash, without its sign bit
+ *     is the target of a link of {@link KeptRoots} from that hash, without its sign bit. One of the
+ *     {@link KeptRoots#collectUnlinkedRoots} has its hash above 2^32, and its epoch
  */
 public record ForeignTimelines(List<Entry> epochCounts, List<Entry> removedLives) {
   static final ForeignTimelines NONE = new ForeignTimelines(List.of(), List.of());
 
   private static final int MIN_LINK_VALUE = 2;
+  private static final long UNLINKED_ROOT_BIT = 1L << Integer.SIZE;
 
   /** A timeline with an epoch or a number of epochs. */
   public record Entry(long timeline, int value) implements Comparable<Entry> {
@@ -48,6 +50,15 @@ public record ForeignTimelines(List<Entry> epochCounts, List<Entry> removedLives
 
   static ForeignTimelines createRemovedRoot(int rootHash) {
     return new ForeignTimelines(List.of(), List.of(createRootEntry(rootHash)));
+  }
+
+  static ForeignTimelines createUnlinkedRoot(int hash, int epoch) {
+    return new ForeignTimelines(
+        List.of(), List.of(new Entry(UNLINKED_ROOT_BIT | Integer.toUnsignedLong(hash), epoch)));
+  }
+
+  List<Entry> listUnlinkedRoots() {
+    return removedLives.stream().filter(entry -> entry.timeline >>> Integer.SIZE == 1).toList();
   }
 
   static ForeignTimelines createRemovedRevisions(IntStream hashes) {

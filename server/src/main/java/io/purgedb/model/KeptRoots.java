@@ -62,7 +62,7 @@ final class KeptRoots {
    * life.
    */
   private static int hashOrigin(Leaf leaf, Covers known) {
-    int rootHash = leaf.lineage().rootHash();
+    int rootHash = leaf.lineage().getImportedRootHash();
     return rootHash != 0 && !known.timelines().hasRemovedRoot(toOrigin(rootHash))
         ? toOrigin(rootHash)
         : toOrigin((int) Hashing.mix(Hashing.mix(0, leaf.lineage().timeline()), leaf.epoch()));
@@ -82,6 +82,48 @@ final class KeptRoots {
     int origin = hashOrigin(leaf, holder.covers());
     return merged.timelines().hasRemovedRoot(origin)
         && !holder.covers().timelines().hasRemovedRoot(origin);
+  }
+
+  /**
+   * Returns the roots of the trees of {@code previous} through {@code lastEpoch} that release 0.5.0
+   * may have kept. It stored no origin and no link, so they look like recreated documents. Only the
+   * first such purge of an id can find one, which bounds the covers of an id that is purged often.
+   */
+  static ForeignTimelines collectUnlinkedRoots(Document previous, int lastEpoch) {
+    ForeignTimelines roots = ForeignTimelines.NONE;
+    for (Leaf leaf : previous.leaves()) {
+      if (leaf.epoch() <= lastEpoch
+          && leaf.getOldestGeneration() > 1
+          && leaf.archive().revisionCount() == 0
+          && leaf.lineage().rootHash() == 0
+          && !HiddenIds.isHidden(previous.id())
+          && previous.covers().timelines().listUnlinkedRoots().isEmpty()) {
+        int hash = hashUnlinkedRoot(previous.id(), leaf.getOldestRevision());
+        roots = roots.merge(ForeignTimelines.createUnlinkedRoot(hash, leaf.epoch()));
+      }
+    }
+    return roots;
+  }
+
+  /** A restore can recompute a kept root from its epoch and content, except for its generation. */
+  private static int hashUnlinkedRoot(byte[] id, Revision root) {
+    return Timelines.hashRoot(id, root.withGeneration(1));
+  }
+
+  /**
+   * Returns whether a purge that {@code holder} lacks removed a root with the content of {@code
+   * leaf}.
+   */
+  static boolean isUnlinkedRootRemoved(Document holder, Leaf leaf, Covers merged) {
+    List<ForeignTimelines.Entry> knownRoots = holder.covers().timelines().listUnlinkedRoots();
+    return merged.timelines().listUnlinkedRoots().stream()
+        .filter(entry -> !knownRoots.contains(entry))
+        .anyMatch(
+            entry -> {
+              Revision root =
+                  Revision.compute(holder.key(), entry.value(), null, leaf.content(), 0);
+              return hashUnlinkedRoot(holder.id(), root) == (int) entry.timeline();
+            });
   }
 
   /**

@@ -253,7 +253,9 @@ final class LeafClassifier {
 
   /** Only replication gives two timelines the same tree. */
   private static boolean mayShareRoot(Lineage first, Lineage second) {
-    return first.timeline() == second.timeline() || first.rootHash() != 0 || second.rootHash() != 0;
+    return first.timeline() == second.timeline()
+        || first.getImportedRootHash() != 0
+        || second.getImportedRootHash() != 0;
   }
 
   /** Every write of the promoted database follows those of the former primary. */

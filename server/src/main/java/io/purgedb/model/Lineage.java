@@ -9,7 +9,7 @@ import java.util.Comparator;
  * @param timeline the one of the {@link Timelines} on which the tree was created
  * @param legacyFields see {@link LegacyLeafFields}
  * @param rootHash the {@link Timelines#hashRoot} of a tree that arrived by replication, the origin
- *     of one of the {@link KeptRoots}, or else 0
+ *     of one of the {@link KeptRoots}, one of the {@link TreeMarkers}, or else 0
  */
 public record Lineage(
     long timeline,
@@ -47,6 +47,11 @@ public record Lineage(
             samples,
             legacyFields.withFences(legacyFields.fences().merge(other.legacyFields.fences())),
             rootHash);
+  }
+
+  /** Returns the root hash of a replicated or kept tree, or else 0. */
+  int getImportedRootHash() {
+    return TreeMarkers.isMarker(rootHash) ? 0 : rootHash;
   }
 
   Lineage withTimeline(long newTimeline) {

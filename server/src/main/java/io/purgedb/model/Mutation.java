@@ -43,6 +43,8 @@ public sealed interface Mutation {
    *     or further if they extend its history
    * @param contentStamp see {@link Leaf}
    * @param exemptions all those of the new leaf, inherited ones included
+   * @param treeMarker the one of the {@link TreeMarkers} that the leaf gets if it inherits no root
+   *     hash, {@link #STEMMED_ROOT_MARKER}, or 0 below feature level 7
    */
   record AddLeaf(
       byte[] id,
@@ -51,15 +53,19 @@ public sealed interface Mutation {
       Content content,
       int revsLimit,
       long contentStamp,
-      List<Exemption> exemptions)
+      List<Exemption> exemptions,
+      int treeMarker)
       implements Mutation {
+    /** Stands for the marker of the root if the write stems the history, and otherwise for none. */
+    static final int STEMMED_ROOT_MARKER = -1;
+
     /** The bounds of the number of edits between two changes of a leaf's archive. */
     private static final int MIN_ARCHIVE_INTERVAL = 4;
 
     private static final int MAX_ARCHIVE_INTERVAL = 32;
 
     public AddLeaf(byte[] id, List<Revision> path, int epoch, Content content, int revsLimit) {
-      this(id, path, epoch, content, revsLimit, 0, List.of());
+      this(id, path, epoch, content, revsLimit, 0, List.of(), 0);
     }
 
     /** Only a write with {@code new_edits=false} gets a content stamp. */
@@ -68,11 +74,16 @@ public sealed interface Mutation {
     }
 
     public AddLeaf withContentStamp(long stamp) {
-      return new AddLeaf(id, path, epoch, content, revsLimit, stamp, exemptions);
+      return new AddLeaf(id, path, epoch, content, revsLimit, stamp, exemptions, treeMarker);
     }
 
     public AddLeaf withExemptions(List<Exemption> newExemptions) {
-      return new AddLeaf(id, path, epoch, content, revsLimit, contentStamp, newExemptions);
+      return new AddLeaf(
+          id, path, epoch, content, revsLimit, contentStamp, newExemptions, treeMarker);
+    }
+
+    AddLeaf withTreeMarker(int marker) {
+      return new AddLeaf(id, path, epoch, content, revsLimit, contentStamp, exemptions, marker);
     }
 
     @Override
@@ -104,6 +115,9 @@ public sealed interface Mutation {
       }
       Junction junction = findJunction(document);
       Lineage lineage = computeLineage(document, junction);
+      if (treeMarker > 0 && lineage.rootHash() == 0) {
+        lineage = lineage.withRootHash(treeMarker);
+      }
       long version = document.version() + 1;
       long stemVersion = document.stemVersion();
       if (isArchiveDue(recentHashes.length / 2, archive, version)) {
@@ -111,6 +125,10 @@ public sealed interface Mutation {
         // Only ancestors of the previous archive may go: their versions are below its version.
         long retainedLength = Math.max(recentHashes.length, 2L * revsLimit);
         if (hashes.length > retainedLength) {
+          if (treeMarker == STEMMED_ROOT_MARKER && lineage.rootHash() == 0) {
+            Revision root = listAncestors(hashes, hashes.length - 2).getFirst();
+            lineage = lineage.withRootHash(TreeMarkers.hashStemmedRoot(id, root));
+          }
           if (document.leaves().size() > 1 || !document.covers().isEmpty()) {
             List<Revision> stemmed = listAncestors(hashes, (int) retainedLength);
             lineage =

@@ -35,7 +35,7 @@ public final class PurgeRules {
    * Returns the verdict on the first phase. It is admitted, although it may add no cover, whenever
    * the second phase is outstanding: its proposal rechecks the leaves on two copies.
    */
-  static Verdict evaluatePurge(Document document, Edit.Purge purge) {
+  static Verdict evaluatePurge(Document document, Edit.Purge purge, boolean hasLevel7) {
     Covers covers = computeExactCovers(document, purge);
     if (exceedsUnknownRevisionLimit(document.covers(), covers)) {
       return new Verdict.Refused(
@@ -49,9 +49,11 @@ public final class PurgeRules {
     EditResult result = computeResult(document, covers);
     if (result.remaining().isEmpty() && removesLastLeaf(document, purge)) {
       covers =
-          covers
-              .merge(computeNextRoot(document.covers().merge(covers)))
-              .addTimelines(Timelines.collectRestoredRoots(document, Integer.MAX_VALUE));
+          Timelines.addRemovedRoots(
+              covers.merge(computeNextRoot(document.covers().merge(covers))),
+              document,
+              Integer.MAX_VALUE,
+              hasLevel7);
     } else {
       Document remaining = document.applyCovers(covers);
       List<ExactCover> subtrees = listNewSubtrees(document, remaining, remaining.covers(), purge);
@@ -81,7 +83,7 @@ public final class PurgeRules {
                 .anyMatch(cover -> isSubtreeAnnounced(document.covers(), purge.id(), cover)));
   }
 
-  static Verdict evaluatePurgeAll(Document document, Edit.PurgeAll purge) {
+  static Verdict evaluatePurgeAll(Document document, Edit.PurgeAll purge, boolean hasLevel7) {
     if (isOrderApplied(document, purge)) {
       return new Verdict.Unchanged(computeResult(document, Covers.NONE));
     }
@@ -97,10 +99,13 @@ public final class PurgeRules {
     }
     RuleId orderId = purge.orderId();
     Covers covers =
-        (orderId == null
+        Timelines.addRemovedRoots(
+            orderId == null
                 ? Covers.createClosed(epoch, generation)
-                : Covers.createClosed(epoch, generation, orderId))
-            .addTimelines(Timelines.collectRestoredRoots(document, epoch));
+                : Covers.createClosed(epoch, generation, orderId),
+            document,
+            epoch,
+            hasLevel7);
     boolean isComplete = orderId == null && covers.watermark() <= document.covers().watermark();
     if (orderId != null
         && document.leaves().isEmpty()

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Orders the purges and creations of a document between databases.
@@ -105,14 +106,14 @@ public final class Timelines {
    * may have resent such a tree, which a backup then holds as another life. A root is the oldest
    * revision that needs no archive, because a purge of all revisions loads none.
    */
-  static ForeignTimelines collectRestoredRoots(Document previous, int lastEpoch) {
+  private static ForeignTimelines collectRestoredRoots(Document previous, int lastEpoch) {
     ForeignTimelines roots = ForeignTimelines.NONE;
     for (Leaf leaf : previous.leaves()) {
       Lineage lineage = leaf.lineage();
       if (leaf.epoch() <= lastEpoch
           && lineage.timeline() != OWN
           && lineage.timeline() != LEGACY
-          && lineage.rootHash() == 0) {
+          && lineage.getImportedRootHash() == 0) {
         Revision root = leaf.getAncestor(leaf.getAncestorCount() - leaf.archive().revisionCount());
         roots = roots.merge(ForeignTimelines.createRemovedRoot(hashRoot(previous.id(), root)));
       }
@@ -121,10 +122,15 @@ public final class Timelines {
   }
 
   /**
-   * Returns {@code covers}, which close {@code lastEpoch}, with the {@link #collectRestoredRoots}.
+   * Returns {@code covers}, which end {@code lastEpoch}, with the {@link #collectRestoredRoots},
+   * and from feature level 7 with the {@link KeptRoots#collectUnlinkedRoots}.
    */
-  public static Covers addRestoredRoots(Covers covers, Document previous, int lastEpoch) {
-    return covers.addTimelines(collectRestoredRoots(previous, lastEpoch));
+  public static Covers addRemovedRoots(
+      Covers covers, Document previous, int lastEpoch, boolean hasLevel7) {
+    Covers extended = covers.addTimelines(collectRestoredRoots(previous, lastEpoch));
+    return hasLevel7
+        ? extended.addTimelines(KeptRoots.collectUnlinkedRoots(previous, lastEpoch))
+        : extended;
   }
 
   /**
@@ -226,13 +232,16 @@ public final class Timelines {
         || merged.timelines().hasRemovedRevision(hashRoot(holder.id(), leaf.revision()))
         || hasNewRemovedRoot(holder, leaf, merged)
         || KeptRoots.isOriginRemoved(holder, leaf, merged)
-        || KeptRoots.isLinkedToPurge(holder, leaf, merged);
+        || KeptRoots.isLinkedToPurge(holder, leaf, merged)
+        || KeptRoots.isUnlinkedRootRemoved(holder, leaf, merged);
   }
 
   /** A removal that {@code holder} already records has spared {@code leaf}. */
   private static boolean hasNewRemovedRoot(Document holder, Leaf leaf, Covers merged) {
-    return leaf.getPath(Integer.MAX_VALUE).stream()
-        .mapToInt(revision -> hashRoot(holder.id(), revision))
+    return IntStream.concat(
+            leaf.getPath(Integer.MAX_VALUE).stream()
+                .mapToInt(revision -> hashRoot(holder.id(), revision)),
+            IntStream.of(TreeMarkers.listRootHashes(leaf.lineage().rootHash())))
         .filter(merged.timelines()::hasRemovedRoot)
         .anyMatch(hash -> !holder.covers().timelines().hasRemovedRoot(hash));
   }

@@ -137,7 +137,12 @@ public final class Replication implements ChangeCursors {
     this.startNanos = loop.getNanos();
     this.store = store;
     this.metadataService = metadataService;
-    context = new QuorumContext(loop, rpc, new RetryPolicy(loop, config, this::isShardDropped));
+    context =
+        new QuorumContext(
+            loop,
+            rpc,
+            new RetryPolicy(loop, config, this::isShardDropped),
+            () -> metadataService.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_7));
     copies = new LocalCopies(loop, rpc, store, workerIndex, workerCount);
     reader = new DocumentReader(context, copies);
     ContentStamps stamps = new ContentStamps(loop, store);

@@ -133,26 +133,35 @@ class TimelinesTest {
     }
     Document selected =
         restored.applyCovers(
-            Timelines.addRestoredRoots(
-                Covers.createClosed(0, 1 + editCount, new RuleId(1, 1)), restored, 0));
+            Timelines.addRemovedRoots(
+                Covers.createClosed(0, 1 + editCount, new RuleId(1, 1)), restored, 0, true));
     RestoreMerge merge = mergeClusters(selected, resent);
     assertThat(merge.state().leaves()).isEmpty();
     assertThat(merge.droppedLeaves()).isEmpty();
   }
 
-  @Test
-  void purgeOfAReplicatedRevisionIsNoConflictWithAStemmedBackup() {
-    Document created = applyEdits(ABSENT, CREATE);
-    Verdict.Admitted push =
-        (Verdict.Admitted)
-            EditRules.evaluate(ABSENT, createReplicate(created.getWinner().revision()), 1000);
-    Document pushed = ((Mutation.AddLeaf) push.mutation()).withContentStamp(1).applyTo(ABSENT);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeOfAReplicatedRevisionIsNoConflictWithAStemmedBackup(boolean isBackupReplicated) {
+    // The marker lacks one bit of the root's hash, so the roots must have both of its values.
+    for (int value = 0; value < 16; value++) {
+      Document created = applyEdits(ABSENT, createUpdate(null, value));
+      Verdict.Admitted push =
+          (Verdict.Admitted)
+              EditRules.evaluate(ABSENT, createReplicate(created.getWinner().revision()), 1000);
+      Document pushed = ((Mutation.AddLeaf) push.mutation()).withContentStamp(1).applyTo(ABSENT);
+      Document purged = applyEdits(pushed, PURGE);
+      Document unrelated = applyEdits(ABSENT, createUpdate(null, -1));
 
-    RestoreMerge merge =
-        mergeClusters(applyEdits(pushed, PURGE), Documents.updateWinner(created, 200, 5));
+      RestoreMerge merge =
+          mergeClusters(
+              purged, Documents.updateWinner(isBackupReplicated ? pushed : created, 200, 5));
 
-    assertThat(merge.state().leaves()).isEmpty();
-    KnownBugs.expectFailure("N410", () -> assertThat(merge.droppedLeaves()).isEmpty());
+      assertThat(merge.state().leaves()).isEmpty();
+      assertThat(merge.droppedLeaves()).isEmpty();
+      assertThat(mergeClusters(purged, Documents.updateWinner(unrelated, 200, 5)).outcome())
+          .isEqualTo(Outcome.CONFLICT);
+    }
   }
 
   @Test
@@ -403,7 +412,9 @@ class TimelinesTest {
 
     List<Leaf> restored = restoreAfterKeep(applyEdits(kept, PURGE), backup).leaves();
 
-    KnownBugs.expectFailure("D318", () -> assertThat(restored).isEmpty());
+    assertThat(restored).isEmpty();
+    Document unrelated = applyEdits(ABSENT, createUpdate(null, 9));
+    assertThat(restoreAfterKeep(applyEdits(kept, PURGE), unrelated).leaves()).hasSize(1);
   }
 
   private static Document keepBackup(Document backup) {

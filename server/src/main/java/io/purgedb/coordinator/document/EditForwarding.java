@@ -63,7 +63,10 @@ final class EditForwarding implements PeerHealth.Watcher {
     this.key = key;
     this.holdVersion = holdVersion;
     this.requestId = context.loop().getRandom().nextLong();
-    this.edit = edit;
+    this.edit =
+        edit instanceof Edit.Update update && update.creationHash() != 0 && !context.hasLevel7()
+            ? update.withoutCreationHash()
+            : edit;
     this.startNanos = context.loop().getNanos();
     this.lastResponsiveNanos = startNanos;
   }

@@ -26,6 +26,7 @@ import io.purgedb.model.ExternalLeafStatus;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
+import io.purgedb.model.TreeMarkers;
 import io.purgedb.rule.HoldSet;
 import io.purgedb.shard.RuleMatchEvaluator.Match;
 import io.purgedb.shard.RuleMatchEvaluator.Outcome;
@@ -57,7 +58,11 @@ final class PurgeDiffHandler implements Handler {
 
   /** A document of the device. {@code probes} has those {@code leaves} that have {@code doc}. */
   private record Item(
-      byte[] id, DocumentKey key, List<Edit.Replicate> leaves, List<Probe> probes) {}
+      byte[] id,
+      DocumentKey key,
+      List<Edit.Replicate> leaves,
+      List<Probe> probes,
+      List<String> creationTokens) {}
 
   private final QueryService queries;
   private final RuleMatchReader ruleMatches;
@@ -129,7 +134,7 @@ final class PurgeDiffHandler implements Handler {
     if (!histories.isArray() || histories.size() > EditRules.MAX_LEAF_COUNT) {
       throw createFormatError();
     }
-    Item item = new Item(id, key, new ArrayList<>(), new ArrayList<>());
+    Item item = new Item(id, key, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (JsonNode history : histories) {
       boolean hasContent = history.hasNonNull("doc");
       Content content =
@@ -138,6 +143,12 @@ final class PurgeDiffHandler implements Handler {
               : EMPTY_CONTENT;
       Edit.Replicate leaf = new Edit.Replicate(id, parsePath(history), content);
       item.leaves.add(leaf);
+      JsonNode token = history.path("creation_token");
+      if (token.isString()) {
+        item.creationTokens.add(token.stringValue());
+      } else if (!token.isMissingNode()) {
+        throw DatabaseException.createBadRequest("`creation_token` must be a string.");
+      }
       if (history.has("doc")) {
         item.probes.add(new Probe(key, leaf, hasContent));
       }
@@ -197,6 +208,10 @@ final class PurgeDiffHandler implements Handler {
       writer.writeName("leaves").writeRevisions(listVisibleLeaves(document, item));
       if (ExternalLeafStatus.isLost(document)) {
         writer.writeName("lost").writeBoolean(true);
+      }
+      if (item.creationTokens.stream()
+          .anyMatch(token -> TreeMarkers.isCreationPurged(document.covers(), item.id, token))) {
+        writer.writeName("purged_creation").writeBoolean(true);
       }
       if (!item.probes.isEmpty()) {
         writer.writeName("standing").writeBoolean(matches.stream().anyMatch(Match::isStanding));

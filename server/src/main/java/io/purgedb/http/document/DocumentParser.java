@@ -48,6 +48,7 @@ public final class DocumentParser {
   private List<Revision> history = List.of();
   private byte[] attachments = NO_ATTACHMENTS;
   private @Nullable String expectedPurgeState;
+  private @Nullable String creationToken;
   private boolean isDeleted;
   private boolean hasLocalRevision;
 
@@ -113,7 +114,8 @@ public final class DocumentParser {
         history,
         hasLocalRevision,
         new Content(isDeleted, body, attachments),
-        expectedPurgeState);
+        expectedPurgeState,
+        creationToken);
   }
 
   private void parseMember() {
@@ -164,6 +166,10 @@ public final class DocumentParser {
       case "_if_purge_state" -> {
         requireValue(scanner, '"', "`_if_purge_state` must be a string.");
         expectedPurgeState = scanner.readString();
+      }
+      case "_creation_token" -> {
+        requireValue(scanner, '"', "`_creation_token` must be a string.");
+        creationToken = scanner.readString();
       }
       // Reads add these members, and clients send them back.
       case "_conflicts", "_deleted_conflicts", "_revs_info", "_local_seq" -> scanner.skipValue();

@@ -17,6 +17,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** What the operations of one worker share. */
@@ -35,12 +36,15 @@ public final class QuorumContext {
   private final EventLoop loop;
   private final Rpc rpc;
   private final RetryPolicy retryPolicy;
+  private final BooleanSupplier hasLevel7;
   private final Map<WorkClass, PeerHealth> quorumHealthByClass;
   private final Map<WorkClass, PeerHealth> forwardingHealthByClass;
   private final Map<WorkClass, SingleFlight<RepairKey, Document>> repairsByClass =
       new EnumMap<>(WorkClass.class);
 
-  public QuorumContext(EventLoop loop, Rpc rpc, RetryPolicy retryPolicy) {
+  public QuorumContext(
+      EventLoop loop, Rpc rpc, RetryPolicy retryPolicy, BooleanSupplier hasLevel7) {
+    this.hasLevel7 = hasLevel7;
     this.loop = loop;
     this.rpc = rpc;
     this.retryPolicy = retryPolicy;
@@ -63,6 +67,11 @@ public final class QuorumContext {
 
   public Rpc rpc() {
     return rpc;
+  }
+
+  /** Returns whether the cluster has feature level 7. */
+  public boolean hasLevel7() {
+    return hasLevel7.getAsBoolean();
   }
 
   public RetryPolicy retryPolicy() {

@@ -241,7 +241,8 @@ public final class EditAdmission {
             .loop()
             .offload(
                 () -> {
-                  Verdict verdict = EditRules.evaluate(document, request.edit(), revsLimit);
+                  Verdict verdict =
+                      EditRules.evaluate(document, request.edit(), revsLimit, context.hasLevel7());
                   return new CachedVerdict(
                       document.computeDigest(),
                       verdict,
@@ -482,7 +483,7 @@ public final class EditAdmission {
     Verdict verdict =
         cachedVerdict != null && cachedVerdict.documentDigest() == document.computeDigest()
             ? cachedVerdict.verdict()
-            : EditRules.evaluate(document, request.edit(), copy.revsLimit);
+            : EditRules.evaluate(document, request.edit(), copy.revsLimit, context.hasLevel7());
     return verdict instanceof Verdict.Admitted(Mutation.AddLeaf write, EditResult result)
         ? new Verdict.Admitted(write.withContentStamp(createContentStamp()), result)
         : verdict;

@@ -30,6 +30,7 @@ public final class RuleReplica {
   private static final int MAX_RESPONSE_BYTES = 512 << 10;
   private static final byte[] NO_ID = {};
 
+  private final QuorumContext context;
   private final LocalCopies copies;
   private final CopyWriter writer;
   private final Barrier barrier;
@@ -41,6 +42,7 @@ public final class RuleReplica {
       CopyWriter writer,
       Barrier barrier,
       EditGate gate) {
+    this.context = context;
     this.copies = copies;
     this.writer = writer;
     this.barrier = barrier;
@@ -88,7 +90,9 @@ public final class RuleReplica {
     return copy.store
         .load(target.key(), false)
         .thenApply(
-            stored -> Timelines.addRestoredRoots(target.createCovers(), stored, target.epoch()))
+            stored ->
+                Timelines.addRemovedRoots(
+                    target.createCovers(), stored, target.epoch(), context.hasLevel7()))
         .thenCompose(covers -> writer.merge(copy, absent.applyCovers(covers), NO_ID))
         // The result is the replaced state, which must not stay in memory until the last merge
         // ends.
