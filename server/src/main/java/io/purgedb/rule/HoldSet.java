@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.Partition;
@@ -44,6 +45,7 @@ public final class HoldSet {
   private final long version;
   private final JsonHasher hasher;
   private final boolean blocksReads;
+  private final List<LegalHold> blockingHolds;
   private final SortedMap<String, LegalHold> holdsByName = new TreeMap<>();
   private final Long2ObjectMap<List<Candidate>> candidatesByIdHash = new Long2ObjectOpenHashMap<>();
 
@@ -60,7 +62,8 @@ public final class HoldSet {
   public HoldSet(byte[] hashKey, long version, List<LegalHold> holds) {
     this.version = version;
     hasher = new JsonHasher(hashKey);
-    blocksReads = holds.stream().anyMatch(LegalHold::blocksReads);
+    blockingHolds = holds.stream().filter(LegalHold::blocksReads).toList();
+    blocksReads = !blockingHolds.isEmpty();
     hashedSelectors = new RuleSet(hashKey, List.of());
     holds.forEach(this::indexHold);
   }
@@ -111,14 +114,41 @@ public final class HoldSet {
     return blocksReads;
   }
 
+  public List<LegalHold> listBlockingHolds() {
+    return blockingHolds;
+  }
+
+  /** Returns whether a hold by ids names the document of {@code key}. */
+  public boolean namesId(DocumentKey key) {
+    return candidatesByIdHash.containsKey(key.low());
+  }
+
+  /** Returns the terms of the documents of each blocking hold by selector or partition. */
+  public List<TermCondition> listBlockingConditions() {
+    List<TermCondition> conditions = new ArrayList<>();
+    for (int index = 0; index < selectorCandidates.size(); index++) {
+      if (selectorCandidates.get(index).hold.blocksReads()) {
+        conditions.add(hashedSelectors.getTermCondition(new RuleId(0, index)));
+      }
+    }
+    candidatesByPartitionHash.forEach(
+        (hash, candidates) -> {
+          if (candidates.stream().anyMatch(candidate -> candidate.hold.blocksReads())) {
+            conditions.add(
+                new TermCondition.Has(
+                    hash == Rule.ALL_PARTITIONS ? Term.UNIVERSAL : Term.createForPartition(hash)));
+          }
+        });
+    return conditions;
+  }
+
   /** As {@link #blocksReads}, without the holds that are limited to another partition. */
   public boolean mayBlockReadsIn(@Nullable Partition partition) {
     if (!blocksReads || partition == null) {
       return blocksReads;
     }
     long partitionHash = hashPartition(partition);
-    return holdsByName.values().stream()
-        .filter(LegalHold::blocksReads)
+    return blockingHolds.stream()
         .mapToLong(hold -> hold.scope().partitionHash())
         .anyMatch(hash -> hash == Rule.ALL_PARTITIONS || hash == partitionHash);
   }

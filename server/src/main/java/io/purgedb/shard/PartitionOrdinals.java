@@ -10,8 +10,10 @@ import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntIterators;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The documents of one partition in one copy. Each of them is in at least one of the arrays when
@@ -55,6 +57,13 @@ record PartitionOrdinals(int[] live, int[] deleted, int[] changed, int[] unteste
   static PartitionOrdinals fromRecentChanges(ShardStore copy, long sequence) {
     return new PartitionOrdinals(
         NO_ORDINALS, NO_ORDINALS, NO_ORDINALS, listChanges(copy, sequence));
+  }
+
+  PartitionOrdinals removeMembers(RoaringBitmap removed) {
+    UnaryOperator<int[]> filter =
+        ordinals -> Arrays.stream(ordinals).filter(ordinal -> !removed.contains(ordinal)).toArray();
+    return new PartitionOrdinals(
+        filter.apply(live), filter.apply(deleted), filter.apply(changed), untested);
   }
 
   long countMembers() {

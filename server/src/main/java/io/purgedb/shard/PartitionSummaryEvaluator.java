@@ -10,6 +10,7 @@ import io.purgedb.transport.Codec;
 import io.purgedb.transport.MethodId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Returns the counts and the size of one partition. */
 public final class PartitionSummaryEvaluator
@@ -46,8 +47,11 @@ public final class PartitionSummaryEvaluator
 
   private final IndexManager indexes;
   private final ChangeCursors cursors;
+  private final BlockedDocuments blockedDocuments;
 
-  public PartitionSummaryEvaluator(IndexManager indexes, ChangeCursors cursors) {
+  public PartitionSummaryEvaluator(
+      IndexManager indexes, ChangeCursors cursors, BlockedDocuments blockedDocuments) {
+    this.blockedDocuments = blockedDocuments;
     this.indexes = indexes;
     this.cursors = cursors;
   }
@@ -66,6 +70,11 @@ public final class PartitionSummaryEvaluator
               ShardPosition.INITIAL.advanceToHead(
                   evaluation.getCopyIndex(copy), cursors.getPeerCursors(copy.getShard()));
           return PartitionOrdinals.read(indexes, evaluation.getLoader(), copy, partition)
+              .thenCompose(
+                  ordinals ->
+                      evaluation.getDatabase().getHolds().mayBlockReadsIn(partition)
+                          ? removeBlocked(evaluation, copy, ordinals)
+                          : CompletableFuture.completedFuture(ordinals))
               .thenApply(
                   ordinals ->
                       new PartitionSummary(
@@ -75,6 +84,14 @@ public final class PartitionSummaryEvaluator
                           estimateSizeBytes(copy, ordinals.live())
                               + estimateSizeBytes(copy, ordinals.deleted())));
         });
+  }
+
+  private CompletableFuture<PartitionOrdinals> removeBlocked(
+      Evaluation evaluation, ShardStore copy, PartitionOrdinals ordinals) {
+    RoaringBitmap members = RoaringBitmap.bitmapOfUnordered(ordinals.streamMembers().toArray());
+    return blockedDocuments
+        .selectBlocked(evaluation, copy, members)
+        .thenApply(ordinals::removeMembers);
   }
 
   private static long estimateSizeBytes(ShardStore copy, int[] ordinals) {

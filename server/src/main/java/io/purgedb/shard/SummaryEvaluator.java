@@ -65,19 +65,20 @@ public final class SummaryEvaluator
     List<ShardStore> copies = evaluation.getCopies();
     List<ShardSummary> summaries = new ArrayList<>(copies.size());
     for (ShardStore copy : copies) {
-      int shard = copy.getShard().index();
-      int copyIndex = evaluation.getCopyIndex(copy);
-      ShardStore.Statistics statistics = copy.getStatistics();
-      summaries.add(
-          new ShardSummary(
-              shard,
-              ShardPosition.INITIAL.advanceToHead(
-                  copyIndex, cursors.getPeerCursors(copy.getShard())),
-              statistics.documentCount(),
-              statistics.deletedCount(),
-              copy.getPurgeLog().getSequence(),
-              statistics.liveBytes()));
+      summaries.add(createSummary(evaluation, copy));
     }
     return CompletableFuture.completedFuture(summaries);
+  }
+
+  ShardSummary createSummary(Evaluation evaluation, ShardStore copy) {
+    ShardStore.Statistics statistics = copy.getStatistics();
+    return new ShardSummary(
+        copy.getShard().index(),
+        ShardPosition.INITIAL.advanceToHead(
+            evaluation.getCopyIndex(copy), cursors.getPeerCursors(copy.getShard())),
+        statistics.documentCount(),
+        statistics.deletedCount(),
+        copy.getPurgeLog().getSequence(),
+        statistics.liveBytes());
   }
 }

@@ -3,7 +3,6 @@ package io.purgedb.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.node.RandomQueries.Query;
-import io.purgedb.testing.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A user's responses to random queries do not change when only documents change that it may not
@@ -97,21 +97,26 @@ final class NoninterferenceTest extends SingleNodeTestBase {
   }
 
   @Test
-  void expectedFailureBlockedDocumentDoesNotChangeTheDocumentCount() throws Exception {
+  void blockedDocumentChangesNoDocumentCount() throws Exception {
     Map<String, String> member = cluster.createUser("auditor", "staff");
     sendJson("PUT", "/_legal_holds/case", "{'selector':{'isHidden':true},'block_reads':true}", 201);
-    int expectedCount = readDocumentCount(member);
-    assertThat(expectedCount).isGreaterThanOrEqualTo(30);
+    List<Integer> expectedCounts = readDocumentCounts(member);
+    assertThat(expectedCounts).allMatch(count -> count >= 30);
 
     putDocument("/c1:hidden", "{'isHidden':true}");
     sendAs(member, "GET", "/c1:hidden", "").expectStatus(403);
 
-    int actualCount = readDocumentCount(member);
-    KnownBugs.expectFailure("N511", () -> assertThat(actualCount).isEqualTo(expectedCount));
+    assertThat(readDocumentCounts(member)).isEqualTo(expectedCounts);
+    JsonNode info = sendAs(member, "GET", "/_design/app/_nouveau_info/text", "").expectStatus(200);
+    assertThat(info.at("/search_index/num_docs").isNull()).isTrue();
   }
 
-  private int readDocumentCount(Map<String, String> user) throws Exception {
-    return sendAs(user, "GET", "", "").expectStatus(200).path("doc_count").intValue();
+  private List<Integer> readDocumentCounts(Map<String, String> user) throws Exception {
+    List<Integer> counts = new ArrayList<>();
+    for (String path : List.of("", PARTITION_PATH)) {
+      counts.add(sendAs(user, "GET", path, "").expectStatus(200).path("doc_count").intValue());
+    }
+    return counts;
   }
 
   /** The map functions exceed a limit on the first {@code failureCount} of {@code hiddenIds}. */

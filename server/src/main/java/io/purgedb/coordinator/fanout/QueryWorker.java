@@ -14,6 +14,7 @@ import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.script.ScriptQueue;
 import io.purgedb.shard.AggregateEvaluator;
+import io.purgedb.shard.BlockedDocuments;
 import io.purgedb.shard.ChangeNotifier;
 import io.purgedb.shard.ChangesEvaluator;
 import io.purgedb.shard.ErasedSelectorEvaluator;
@@ -39,6 +40,7 @@ import io.purgedb.shard.StateScan;
 import io.purgedb.shard.SummaryEvaluator;
 import io.purgedb.shard.UnchangedKeysEvaluator;
 import io.purgedb.shard.ViewEvaluator;
+import io.purgedb.shard.VisibleSummaryEvaluator;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
 import java.util.BitSet;
@@ -112,10 +114,15 @@ public final class QueryWorker {
     responder.register(PeerPositions.METHOD, peerPositions, servingCheck);
     responder.register(
         ChangesEvaluator.METHOD, new ChangesEvaluator(indexes, cursors, peerPositions));
+    BlockedDocuments blockedDocuments = new BlockedDocuments(indexes);
     responder.register(
-        PartitionSummaryEvaluator.METHOD, new PartitionSummaryEvaluator(indexes, cursors));
+        PartitionSummaryEvaluator.METHOD,
+        new PartitionSummaryEvaluator(indexes, cursors, blockedDocuments));
     responder.register(StateScan.METHOD, new StateScan(cursors));
-    responder.register(SummaryEvaluator.METHOD, new SummaryEvaluator(cursors));
+    SummaryEvaluator summaries = new SummaryEvaluator(cursors);
+    responder.register(SummaryEvaluator.METHOD, summaries);
+    responder.register(
+        VisibleSummaryEvaluator.METHOD, new VisibleSummaryEvaluator(summaries, blockedDocuments));
     responder.register(ViewEvaluator.METHOD, new ViewEvaluator(indexes));
     responder.register(IdScanEvaluator.METHOD, new IdScanEvaluator(indexes));
     responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes, cursors));

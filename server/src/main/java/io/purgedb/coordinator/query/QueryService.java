@@ -26,6 +26,7 @@ import io.purgedb.coordinator.view.ViewReader;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Partition;
 import io.purgedb.runtime.Futures;
 import io.purgedb.script.ScriptQueue;
@@ -44,7 +45,9 @@ import io.purgedb.shard.SearchHits;
 import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.StateScan;
+import io.purgedb.shard.SummaryEvaluator;
 import io.purgedb.shard.SummaryEvaluator.ShardSummary;
+import io.purgedb.shard.VisibleSummaryEvaluator;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -332,15 +335,33 @@ public final class QueryService {
   }
 
   public CompletableFuture<DatabaseSummary> readSummary(DatabaseInfo database) {
-    return readShardSummaries(database)
-        .thenApply(
-            summaries ->
-                new DatabaseSummary(
-                    summaries.stream().mapToLong(ShardSummary::documentCount).sum(),
-                    summaries.stream().mapToLong(ShardSummary::deletedCount).sum(),
-                    createHeadToken(database, summaries).format(),
-                    DatabaseSummary.computePurgeToken(database, summaries),
-                    summaries.stream().mapToLong(ShardSummary::liveBytes).sum()));
+    return readShardSummaries(database).thenApply(summaries -> sumSummaries(database, summaries));
+  }
+
+  /** From feature level 7, its counts omit the documents whose reads a legal hold blocks. */
+  public CompletableFuture<DatabaseSummary> readVisibleSummary(DatabaseInfo database) {
+    if (!database.getHolds().blocksReads()
+        || !metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_7)) {
+      return readSummary(database);
+    }
+    return fanOut
+        .run(
+            new ShardQuery<>(
+                database,
+                VisibleSummaryEvaluator.METHOD,
+                ShardQuery.getAllShards(database),
+                _ -> new SummaryEvaluator.Parameters()))
+        .thenApply(answers -> answers.stream().flatMap(answer -> answer.result().stream()).toList())
+        .thenApply(summaries -> sumSummaries(database, summaries));
+  }
+
+  private static DatabaseSummary sumSummaries(DatabaseInfo database, List<ShardSummary> summaries) {
+    return new DatabaseSummary(
+        summaries.stream().mapToLong(ShardSummary::documentCount).sum(),
+        summaries.stream().mapToLong(ShardSummary::deletedCount).sum(),
+        createHeadToken(database, summaries).format(),
+        DatabaseSummary.computePurgeToken(database, summaries),
+        summaries.stream().mapToLong(ShardSummary::liveBytes).sum());
   }
 
   /** Returns up to {@code limit} of the purge records that the answering copies still retain. */

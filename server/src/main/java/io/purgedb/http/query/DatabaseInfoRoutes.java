@@ -115,7 +115,7 @@ final class DatabaseInfoRoutes {
 
   private CompletableFuture<JsonWriter> writeInfo(JsonWriter writer, DatabaseInfo database) {
     return queries
-        .readSummary(database)
+        .readVisibleSummary(database)
         .thenCombine(
             queries.isCompacting(database),
             (summary, isCompacting) -> writeSummary(writer, database, summary, isCompacting));

@@ -75,7 +75,11 @@ final class SearchRoutes {
               JsonWriter writer = new JsonWriter().beginObject();
               writer.writeName("name").writeString(designId + "/" + name);
               writer.writeName("search_index").beginObject();
-              writer.writeName("num_docs").writeNumber(info.documentCount());
+              if (request.getDatabase().getHolds().blocksReads()) {
+                writer.writeName("num_docs").writeNull();
+              } else {
+                writer.writeName("num_docs").writeNumber(info.documentCount());
+              }
               writer.writeName("disk_size").writeNumber(info.diskSizeBytes());
               writer.writeName("building").writeBoolean(info.isBuilding());
               return Response.createJson(200, writer.endObject().endObject());
