@@ -2,10 +2,12 @@ package io.purgedb.cli;
 
 import io.purgedb.coordinator.erasure.RestoredOrders.ErasedSelector;
 import io.purgedb.coordinator.proof.DigestKey;
+import io.purgedb.model.Partition;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.node.ConfigException;
 import io.purgedb.rule.DeferredTargets;
+import io.purgedb.rule.JsonHasher;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.rule.RuleSet;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** What a restore does about the erased {@code leaves_only} orders that its backup precedes. */
@@ -34,8 +37,12 @@ final class ErasedSelectorOptions {
 
   /**
    * Returns the rules of {@code orders}. Throws if one has neither its selector nor a confirmation.
+   *
+   * @param partition the only one that is restored, or null. Orders of other partitions need
+   *     neither
    */
-  RuleSet createRules(byte[] hashKey, List<ErasedSelector> orders) throws IOException {
+  RuleSet createRules(byte[] hashKey, List<ErasedSelector> orders, @Nullable Partition partition)
+      throws IOException {
     Map<String, Rule> rulesByOrderId = new LinkedHashMap<>();
     for (Path path : selectorPaths) {
       Selector selector = VerifyReceiptCommand.readSelector(path);
@@ -58,7 +65,10 @@ final class ErasedSelectorOptions {
       }
     }
     List<ErasedSelector> missing =
-        orders.stream().filter(order -> !rulesByOrderId.containsKey(order.id())).toList();
+        orders.stream()
+            .filter(order -> !rulesByOrderId.containsKey(order.id()))
+            .filter(order -> partition == null || appliesTo(order, hashKey, partition))
+            .toList();
     missing.forEach(
         order ->
             System.err.println(
@@ -70,6 +80,12 @@ final class ErasedSelectorOptions {
           "nothing was restored, because the backup precedes the orders above and may hold matches that were not their targets; pass each selector with --selector FILE, or restore those matches with --confirm-erased-selectors");
     }
     return new RuleSet(hashKey, List.copyOf(rulesByOrderId.values()));
+  }
+
+  private static boolean appliesTo(ErasedSelector order, byte[] hashKey, Partition partition) {
+    return order.partitionHash() == Rule.ALL_PARTITIONS
+        || order.partitionHash()
+            == new JsonHasher(hashKey).hashPartition(partition.getLowerBound());
   }
 
   private static boolean hasSelector(ErasedSelector order, byte[] hashKey, Selector selector) {

@@ -90,6 +90,7 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
                           source.readDocuments(shardIndex, backup.number(), isSelectedId, consumer))
               .map(frames -> new Part(header.shardCount(), frames))
               .toList(),
+          partitionName == null ? null : new Partition(partitionName),
           partitionName == null ? backup.documentCount() : 0,
           () -> checkPartitionFound(backup));
       return 0;

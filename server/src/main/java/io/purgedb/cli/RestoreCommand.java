@@ -75,6 +75,7 @@ final class RestoreCommand implements Callable<Integer> {
           mergeHeaders(header, registryHeader),
           sources,
           List.of(new Part(header.shardCount(), secondPass)),
+          null,
           0,
           () -> {});
       return 0;

@@ -5,6 +5,7 @@ import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.erasure.RestoredOrders.ErasedSelector;
 import io.purgedb.http.Json;
 import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.model.Partition;
 import io.purgedb.node.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -62,6 +63,7 @@ final class RestoreUpload {
   private volatile boolean isUploaded;
 
   /**
+   * @param partition the only one in {@code documents}, or null
    * @param expectedCount the number of entries in {@code documents}, or 0 if it is unknown
    * @param uploadCheck runs after the upload, and discards the restore if it throws
    */
@@ -69,6 +71,7 @@ final class RestoreUpload {
       BackupProtocol.Header header,
       List<RestoreSource> sources,
       List<BackupUploader.Part> documents,
+      @Nullable Partition partition,
       long expectedCount,
       Runnable uploadCheck)
       throws IOException, InterruptedException {
@@ -102,7 +105,7 @@ final class RestoreUpload {
                 ErasedSelector[].class);
         LaterOrderFilter filter =
             new LaterOrderFilter(
-                erasedSelectors.createRules(header.hashKey(), List.of(laterOrders)));
+                erasedSelectors.createRules(header.hashKey(), List.of(laterOrders), partition));
         long entryCount =
             uploader.uploadDocuments(
                 documents.stream().map(filter::filterPart).toList(), expectedCount);

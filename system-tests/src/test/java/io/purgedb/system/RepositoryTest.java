@@ -8,6 +8,7 @@ import io.purgedb.repository.ObjectStore;
 import io.purgedb.repository.Repository;
 import io.purgedb.repository.ShardReader;
 import io.purgedb.system.harness.Launcher;
+import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.Reply;
 import io.purgedb.system.harness.TestDocument;
 import java.io.IOException;
@@ -253,6 +254,35 @@ class RepositoryTest extends BackupTestBase {
 
     node.sendUntilDefinite("GET", path + "/north:a", null).expectStatus(200);
     node.sendUntilDefinite("GET", path + "/south:a", null).expectStatus(404);
+  }
+
+  @Test
+  void erasedSelectorOfAPartitionBlocksOnlyTheRestoreOfThatPartition() throws Exception {
+    String path = "/" + name + "-clinics";
+    node.sendUntilDefinite("PUT", path + "?q=2&partitioned=true", null).expectStatus(201);
+    for (String id : List.of("north:a", "south:a")) {
+      node.sendUntilDefinite("PUT", path + "/" + id, Map.of("age", 30)).expectStatus(201);
+    }
+    runCommand(0, "init");
+    runCommand(0, "backup", path.substring(1));
+    Object selector = Map.of("age", Map.of("$gt", 90));
+    Object order = Map.of("selector", selector, "leaves_only", true, "reference", "case");
+    String ordersPath = path + "/_partition/south/_erasures";
+    String orderId =
+        node.sendUntilDefinite("POST", ordersPath, order).expectStatus(202).path("id").asString();
+    Polling.waitUntil(
+        "the state erased",
+        () -> node.sendUntilDefinite("GET", ordersPath + "/" + orderId, null).expectStatus(200),
+        receipt -> receipt.path("state").asString().equals("erased"));
+    String confirmation =
+        "--confirm-registry-time=" + parseTime(runCommand(0, "backup", path.substring(1)));
+    node.sendUntilDefinite("DELETE", path + "?erase_registry=true", null).expectStatus(200);
+
+    assertThat(runCommand(1, "restore", "--backup=1", "--partition=south", confirmation))
+        .contains(orderId, "--selector");
+    runCommand(0, "restore", "--backup=1", "--partition=north", confirmation);
+
+    node.sendUntilDefinite("GET", path + "/north:a", null).expectStatus(200);
   }
 
   private String runCommand(int expectedExitCode, String... arguments) throws Exception {
