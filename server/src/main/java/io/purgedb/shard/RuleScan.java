@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -119,6 +120,7 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
                                 start,
                                 rules.ruleSet,
                                 evaluation.getDatabase().getHolds(),
+                                findRules.apply(copy.getShard()),
                                 candidates,
                                 maxTestedBytes,
                                 failures)))
@@ -172,12 +174,17 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
     private final Cursor start;
     private final RuleSet rules;
     private final HoldSet holds;
+    private final @Nullable CopyRules copyRules;
 
     /** The sorted ordinals that can match, or null for all. */
     private final @Nullable IntList candidates;
 
     private final IntArrayList ordinals = new IntArrayList();
     private final List<Hit> hits = new ArrayList<>();
+
+    /** The key and the covers of each of {@link #hits}. */
+    private final List<Document> hitEntries = new ArrayList<>();
+
     private final Map<RuleId, DatabaseException> failures;
     private long remainingBytes;
     private long hitBytes;
@@ -188,6 +195,7 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
         Cursor start,
         RuleSet rules,
         HoldSet holds,
+        @Nullable CopyRules copyRules,
         @Nullable IntList candidates,
         long maxTestedBytes,
         Map<RuleId, DatabaseException> failures) {
@@ -196,6 +204,7 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
       this.start = start;
       this.rules = rules;
       this.holds = holds;
+      this.copyRules = copyRules;
       this.candidates = candidates;
       remainingBytes = maxTestedBytes;
     }
@@ -223,9 +232,21 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
                 return new Page(
                     start.resumeAt(nextOrdinal),
                     candidates == null ? changedOffsets.get(0, nextOrdinal - firstOrdinal) : null,
-                    hits,
+                    IntStream.range(0, hits.size()).mapToObj(this::deferIfRetained).toList(),
                     failures);
               });
+    }
+
+    /**
+     * A match that another order retains may lack its held revision, as after a restore. Only a
+     * deferred purge lets the copies test that.
+     */
+    private Hit deferIfRetained(int hitIndex) {
+      Hit hit = hits.get(hitIndex);
+      return copyRules == null
+              || copyRules.getRuleSet().findAwaitedPurge(hitEntries.get(hitIndex)) != null
+          ? new Hit(hit.ordinal(), hit.target(), hit.id(), Hit.HELD)
+          : hit;
     }
 
     /**
@@ -273,6 +294,7 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
             hits.add(
                 new Hit(
                     ordinal, createTarget(ruleId, document, epoch), document.id(), unheldVersion));
+            hitEntries.add(document.toRegistryEntry());
             hitBytes += HIT_OVERHEAD_BYTES + document.id().length;
           });
       remainingBytes -= document.getContentSizeBytes();

@@ -29,11 +29,17 @@ abstract class RestoreTestBase {
   RestoreFixture restores;
 
   void startCluster(long seed) {
+    startCluster(seed, 3);
+  }
+
+  void startCluster(long seed, int shardCount) {
     scheduler = new Scheduler(seed);
     Worker.Config workerConfig = ClusterConfig.createSingleShard(scheduler.createRandom()).worker();
     cluster =
         new SimulatedCluster(
-            scheduler, new ClusterConfig(3, 2, 3, 4, WriteRouting.LOCAL_COPY, workerConfig), null);
+            scheduler,
+            new ClusterConfig(3, 2, shardCount, 4, WriteRouting.LOCAL_COPY, workerConfig),
+            null);
     scheduler.runUntil(() -> cluster.findDivergence() == null);
     fixture = new SuppressionFixture(cluster);
     restores = fixture.restores;

@@ -22,7 +22,6 @@ import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.StateScan;
-import io.purgedb.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -34,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class RestoredHoldTest extends RestoreTestBase {
+final class RestoredHoldTest extends HoldRestoreTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restoreAddsNoBranchOrDescendantToAHeldDocument(boolean isEdited) {
@@ -512,6 +511,27 @@ final class RestoredHoldTest extends RestoreTestBase {
   }
 
   @Test
+  void selectorOrderThatMatchesTheRestoredRevisionRetainsAMissingTarget() {
+    startCluster(1);
+    Revision root = saveDocument("a", null, MATCH);
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    Revision held = saveDocument("a", root, "{\"patient\":2}");
+    placeHold("case", List.of(), "{\"patient\":2}");
+    fixture.waitForState(saveIdOrder("a"), Receipt.State.HELD);
+    RestoreFixture.Backup later = restores.takeBackup();
+    restoreInNewDatabase(earlier, later);
+
+    String secondId = saveSelectorOrder();
+
+    assertThat(fixture.waitForState(secondId, Receipt.State.HELD).retainedCount()).isEqualTo(1);
+    restores.restoreBackup(later);
+    assertThat(readRevisions("a")).containsExactly(held);
+    releaseHold("case");
+    fixture.waitForState(secondId, Receipt.State.ERASED);
+    assertThat(readRevisions("a")).isEmpty();
+  }
+
+  @Test
   void orderThatWasRunningAtTheExportRetainsAMissingTarget() {
     startCluster(1);
     RestoreFixture.Backup earlier = restores.takeBackup();
@@ -540,17 +560,6 @@ final class RestoredHoldTest extends RestoreTestBase {
     assertThat(readRevisions("a")).containsExactly(held);
   }
 
-  /** The holds of {@code registry} apply, and its leaves are not marked. */
-  private void restoreInNewDatabase(RestoreFixture.Backup backup, RestoreFixture.Backup registry) {
-    cluster.getDatabase().getHolds().listHolds().forEach(hold -> releaseHold(hold.name()));
-    restores.eraseDatabase();
-    long id = restores.beginRestore(registry, false);
-    restores.uploadRegistry(id, registry);
-    restores.uploadDocuments(id, backup);
-    restores.finishRestore(id);
-    scheduler.runFor(Duration.ofSeconds(30));
-  }
-
   private record RetainedTarget(String orderId, Revision revision, RestoreFixture.Backup backup) {}
 
   /** The hold "case" covers the target, and the hold "unrelated" covers nothing. */
@@ -569,27 +578,5 @@ final class RestoredHoldTest extends RestoreTestBase {
 
   private void placeHold(String name, boolean hasSelector) {
     placeHold(name, hasSelector ? List.of() : List.of("a"), hasSelector ? MATCH : null);
-  }
-
-  private void placeHold(String name, List<String> ids, String selector) {
-    LegalHoldService.HoldRequest request =
-        new LegalHoldService.HoldRequest(
-            name,
-            "",
-            "admin",
-            false,
-            ids,
-            selector == null ? null : Selector.parseExact(selector.getBytes(UTF_8)),
-            null);
-    fixture.callAnyNode(node -> openHolds(node).placeHold(cluster.getDatabase(), request));
-  }
-
-  private void releaseHold(String name) {
-    fixture.callAnyNode(node -> openHolds(node).releaseHold(cluster.getDatabase(), name));
-  }
-
-  private LegalHoldService openHolds(SimulatedNode node) {
-    return new LegalHoldService(
-        node.getWorkers().getFirst().getLoop(), node.metadata, fixture.getErasures(node));
   }
 }
