@@ -20,9 +20,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares random edits, purges, orders, holds, restores and reshards with a model. No purged leaf
@@ -65,13 +62,7 @@ final class RandomRestoreTest extends HoldRestoreTestBase {
   private final List<String> history = new ArrayList<>();
   private Map<String, List<SavedLeaf>> leavesById;
 
-  static LongStream listSeeds() {
-    long firstSeed = Long.getLong("purgedb.firstSeed", 1);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("purgedb.seedCount", 12));
-  }
-
-  @ParameterizedTest(name = "seed {0}")
-  @MethodSource("listSeeds")
+  @SeededTest
   void everyLeafEndsAsTheModelPermits(long seed) {
     startCluster(seed, 2);
     leavesById = readLeaves();
