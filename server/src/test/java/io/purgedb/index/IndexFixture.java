@@ -11,6 +11,7 @@ import io.purgedb.index.search.SearchRequest;
 import io.purgedb.index.search.SearchResult;
 import io.purgedb.index.search.SortOrder;
 import io.purgedb.index.search.TextSearch;
+import io.purgedb.index.segment.IndexAudit;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.index.view.ViewPage;
 import io.purgedb.index.view.ViewRange;
@@ -123,6 +124,13 @@ final class IndexFixture {
 
   static Content createContent(String json) {
     return new Content(false, json.getBytes(UTF_8), new byte[0]);
+  }
+
+  /** Returns {@code document} with a new revision, which no copy stores. */
+  static Document replaceContent(Document document, String json) {
+    return applyEdit(
+        document,
+        new Edit.Update(document.id(), document.getWinner().revision(), createContent(json)));
   }
 
   void open() {
@@ -254,6 +262,15 @@ final class IndexFixture {
 
   CompletableFuture<Void> compactIndexes() {
     return manager.getErasure().compact(SHARD.databaseId());
+  }
+
+  /** Returns the number of {@code documents} that differ from their entries in an index. */
+  long countAuditDifferences(long indexId, List<Document> documents) {
+    IndexAudit audit = await(manager.getQueries().startAudit(copy, indexId, 0, 100_000, 0));
+    for (Document document : documents) {
+      await(audit.checkDocuments(copy.findOrdinal(document.key()), List.of(document)));
+    }
+    return audit.getDifferenceCount() + audit.getChangedCount();
   }
 
   long countHits(String query) {

@@ -71,6 +71,14 @@ public final class ValueFields {
     return offset + HEADER_BYTES + Byte.toUnsignedInt(entries[offset + 1]);
   }
 
+  public static byte[] createEntry(int field, byte[] value) {
+    return ByteBuffer.allocate(HEADER_BYTES + value.length)
+        .put((byte) field)
+        .put((byte) value.length)
+        .put(value)
+        .array();
+  }
+
   public static byte[] encodeNumber(double value) {
     // Adding 0 turns -0 into 0.
     long bits = Double.doubleToLongBits(value + 0.0);
@@ -103,9 +111,7 @@ public final class ValueFields {
       Set<byte[]> values = new TreeSet<>(Arrays::compareUnsigned);
       collectValues(tree, field, 0, values);
       for (byte[] value : values) {
-        entries.write(field);
-        entries.write(value.length);
-        entries.writeBytes(value);
+        entries.writeBytes(createEntry(field, value));
       }
     }
     return entries.toByteArray();

@@ -4,8 +4,10 @@ import io.purgedb.index.analysis.PartitionTerms;
 import io.purgedb.index.analysis.TermList;
 import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.IndexPart;
+import io.purgedb.index.postings.TermIterator;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -113,6 +115,11 @@ public abstract sealed class PostingBuffer extends IndexPart
   @Override
   public final int[] readKeyHashes() {
     return keyHashes;
+  }
+
+  @Override
+  public final TermIterator iterateValues(int[] newNumbers) throws IOException {
+    return new ValueInverter(openValues(), newNumbers);
   }
 
   @Override

@@ -188,6 +188,11 @@ public final class DocumentSet {
     return index;
   }
 
+  /** Returns the same members as a set whose {@link #contains} takes constant time. */
+  public DocumentSet convertToBitmap() {
+    return words != null ? this : new DocumentSet(start, end, EMPTY.numbers, size, toBitmap());
+  }
+
   private long[] toBitmap() {
     if (words != null) {
       return words;

@@ -69,6 +69,12 @@ public abstract class IndexPart {
    */
   public abstract TermIterator iterateTerms(int[] newNumbers);
 
+  /**
+   * As {@link #iterateTerms}, for the values of a text index. Each term is the index of a field (1
+   * byte) and a value, and its postings have only numbers. Blocks.
+   */
+  public abstract TermIterator iterateValues(int[] newNumbers) throws IOException;
+
   /** Returns a cursor that blocks. */
   public abstract ValueCursor openValues();
 

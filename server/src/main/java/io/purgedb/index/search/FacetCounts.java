@@ -2,7 +2,10 @@ package io.purgedb.index.search;
 
 import io.purgedb.index.analysis.ValueFields;
 import io.purgedb.index.analysis.ValueRange;
+import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.ValueCursor;
+import io.purgedb.index.segment.SegmentReader;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -36,17 +39,38 @@ public record FacetCounts(Map<ByteBuffer, long[]> valueCounts, long[] rangeCount
 
   /** Counts the current document of {@code values}. */
   void addDocument(Request request, ValueCursor values) {
+    addValues(request.countedFields, values);
+    for (int index = 0; index < rangeCounts.length; index++) {
+      rangeCounts[index] += request.ranges.get(index).matchesDocument(values) ? 1 : 0;
+    }
+  }
+
+  /** Counts the {@code matches} of a segment. */
+  void addSegment(Request request, SegmentReader segment, DocumentSet matches) throws IOException {
+    for (long fields = request.countedFields; fields != 0; fields &= fields - 1) {
+      new ColumnScan(segment, Long.numberOfTrailingZeros(fields)).countValues(matches, this);
+    }
+    for (int index = 0; index < rangeCounts.length; index++) {
+      ValueRange range = request.ranges.get(index);
+      rangeCounts[index] +=
+          new ColumnScan(segment, range.field()).matchRange(range, matches).getSize();
+    }
+  }
+
+  /** Counts the entries of {@code fields} in the current document of {@code values}. */
+  void addValues(long fields, ValueCursor values) {
     byte[] bytes = values.bytes;
     for (int offset = values.start;
         offset < values.end;
         offset = ValueFields.getEntryEnd(bytes, offset)) {
-      if ((request.countedFields >>> bytes[offset] & 1) != 0) {
+      if ((fields >>> bytes[offset] & 1) != 0) {
         addEntry(bytes, offset, 1);
       }
     }
-    for (int index = 0; index < rangeCounts.length; index++) {
-      rangeCounts[index] += request.ranges.get(index).matchesDocument(values) ? 1 : 0;
-    }
+  }
+
+  boolean isComplete() {
+    return valueCounts.size() <= MAX_VALUE_COUNT;
   }
 
   /** Adds {@code count} for the entry at {@code offset}. */
@@ -55,7 +79,7 @@ public record FacetCounts(Map<ByteBuffer, long[]> valueCounts, long[] rangeCount
     long[] sum = valueCounts.get(ByteBuffer.wrap(entries, offset, end - offset));
     if (sum != null) {
       sum[0] += count;
-    } else if (valueCounts.size() <= MAX_VALUE_COUNT) {
+    } else if (isComplete()) {
       valueCounts.put(
           ByteBuffer.wrap(Arrays.copyOfRange(entries, offset, end)), new long[] {count});
     }

@@ -1,10 +1,12 @@
 package io.purgedb.index.search;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.postings.PostingCursor;
 import io.purgedb.index.postings.PostingSink;
+import io.purgedb.index.segment.SegmentReader;
 import io.purgedb.model.DocumentKey;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
@@ -258,19 +260,49 @@ final class HitCollector {
     new CompetitiveScan(rankedParts, batch, request.limit()).scanParts();
   }
 
-  /** With facets there is no count limit, so all documents of {@code counted} match. */
   private void visitPart(CountedPart counted) throws IOException {
+    if (!request.facets().isEmpty()) {
+      countFacets(counted);
+    }
+    if (request.limit() == 0) {
+      return;
+    }
     PartMatches part = counted.part;
-    counted.documents.visitMembers(
-        number -> {
-          if (!request.facets().isEmpty()) {
-            part.seekDocument(number);
-            facets.addDocument(request.facets(), part.seekValues(number));
-          }
-          if (request.limit() > 0) {
-            visitDocument(counted, number);
-          }
-        });
+    SegmentReader segment = part.findSegmentReader();
+    if (!order.startsWithField()) {
+      counted.documents.visitMembers(number -> visitDocument(counted, number));
+    } else if (segment != null && counted.documents.getSize() == counted.certain.getSize()) {
+      new SortedScan(segment, order, part.keyPrefixes, request.limit())
+          .selectCandidates(counted.documents, afterPrefix, threshold)
+          .visitMembers(number -> visitDocument(counted, number));
+    } else {
+      visitRows(counted);
+    }
+  }
+
+  /** Values such as times rise with the arrival, so a descending order starts at the end. */
+  private void visitRows(CountedPart counted) throws IOException {
+    int[] numbers = new int[counted.documents.getSize()];
+    counted.documents.listMembers(0, PostingCursor.END, numbers);
+    if (order.keys().getFirst().isDescending()) {
+      IntArrays.reverse(numbers);
+    }
+    for (int number : numbers) {
+      if (threshold == null || !order.followsPosition(counted.part.seekValues(number), threshold)) {
+        visitDocument(counted, number);
+      }
+    }
+  }
+
+  /** With facets there is no count limit, so all documents of {@code counted} match. */
+  private void countFacets(CountedPart counted) throws IOException {
+    SegmentReader segment = counted.part.findSegmentReader();
+    if (segment != null) {
+      facets.addSegment(request.facets(), segment, counted.documents);
+    } else {
+      counted.documents.visitMembers(
+          number -> facets.addDocument(request.facets(), counted.part.seekValues(number)));
+    }
   }
 
   private void visitDocument(CountedPart counted, int number) throws IOException {

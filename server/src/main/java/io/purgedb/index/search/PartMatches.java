@@ -14,6 +14,7 @@ import io.purgedb.index.segment.SegmentReader;
 import io.purgedb.model.Partition;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
@@ -121,16 +122,24 @@ final class PartMatches {
         ClauseMatches matches = index >= 0 ? scoredMatches[index] : findMatches(query);
         yield new Bounds(matches.documents, matches.certainDocuments, matches::matchesDocument);
       }
-      case ValueRange range ->
-          new Bounds(
-              scope.getDocuments().createCopy(),
-              DocumentSet.EMPTY,
-              number -> range.matchesDocument(seekValues(number)));
+      case ValueRange range -> evaluateRange(range, scope.getDocuments());
       case Query.All() -> negateBounds(Bounds.NONE);
       case Query.Not(Query clause) -> negateBounds(evaluateQuery(clause));
       case Query.And(List<Query> clauses) -> combineClauses(clauses, true);
       case Query.Or(List<Query> clauses) -> combineClauses(clauses, false);
     };
+  }
+
+  /** The result has only members of {@code documents}. */
+  private Bounds evaluateRange(ValueRange range, DocumentSet documents) throws IOException {
+    if (reader instanceof SegmentReader segment) {
+      DocumentSet matches = new ColumnScan(segment, range.field()).matchRange(range, documents);
+      return new Bounds(matches, matches, _ -> true);
+    }
+    return new Bounds(
+        documents.createCopy(),
+        DocumentSet.EMPTY,
+        number -> range.matchesDocument(seekValues(number)));
   }
 
   private Bounds negateBounds(Bounds bounds) throws IOException {
@@ -148,8 +157,13 @@ final class PartMatches {
     List<DocumentSet> certainSets = new ArrayList<>(clauses.size());
     // The exact clauses cannot decide on a document between the combined bounds.
     List<Bounds> inexactClauses = new ArrayList<>();
-    for (Query clause : clauses) {
-      Bounds next = evaluateQuery(clause);
+    List<Query> rangesLast = new ArrayList<>(clauses);
+    rangesLast.sort(Comparator.comparing(clause -> clause instanceof ValueRange));
+    for (Query clause : rangesLast) {
+      Bounds next =
+          needsAll && !possibleSets.isEmpty() && clause instanceof ValueRange range
+              ? evaluateRange(range, DocumentSet.intersectAll(possibleSets))
+              : evaluateQuery(clause);
       if (needsAll && next.possible.isEmpty()) {
         return Bounds.NONE;
       }
@@ -196,6 +210,11 @@ final class PartMatches {
     values = cursor;
     cursor.seekDocument(number);
     return cursor;
+  }
+
+  /** Returns null for a buffer. */
+  @Nullable SegmentReader findSegmentReader() {
+    return reader instanceof SegmentReader segment ? segment : null;
   }
 
   boolean mayBlock() {

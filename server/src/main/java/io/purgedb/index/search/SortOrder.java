@@ -40,28 +40,53 @@ public record SortOrder(List<Key> keys) implements Comparator<SortOrder.Position
     return count;
   }
 
+  boolean startsWithField() {
+    return !keys.isEmpty() && keys.getFirst().field != SCORE;
+  }
+
   /** Of several values of a field, it takes the one that comes first. */
   byte[] @Nullable [] readValues(ValueCursor cursor) {
     byte[] @Nullable [] values = new byte[keys.size()][];
-    byte[] bytes = cursor.bytes;
     for (int index = 0; index < values.length; index++) {
-      Key key = keys.get(index);
-      int selected = -1;
-      for (int offset = cursor.start;
-          offset < cursor.end;
-          offset = ValueFields.getEntryEnd(bytes, offset)) {
-        selected =
-            bytes[offset] == key.field && (selected < 0 || key.isDescending) ? offset : selected;
-      }
-      if (selected >= 0) {
+      int offset = findEntry(keys.get(index), cursor);
+      if (offset >= 0) {
         values[index] =
             Arrays.copyOfRange(
-                bytes,
-                selected + ValueFields.HEADER_BYTES,
-                ValueFields.getEntryEnd(bytes, selected));
+                cursor.bytes,
+                offset + ValueFields.HEADER_BYTES,
+                ValueFields.getEntryEnd(cursor.bytes, offset));
       }
     }
     return values;
+  }
+
+  /** Returns whether the first key, a field, puts the current document after {@code position}. */
+  boolean followsPosition(ValueCursor cursor, Position position) {
+    byte[] bound = position.values[0];
+    int offset = findEntry(keys.getFirst(), cursor);
+    if (bound == null || offset < 0) {
+      return bound != null;
+    }
+    int end = ValueFields.getEntryEnd(cursor.bytes, offset);
+    int order =
+        Arrays.compareUnsigned(
+            cursor.bytes, offset + ValueFields.HEADER_BYTES, end, bound, 0, bound.length);
+    return keys.getFirst().isDescending ? order < 0 : order > 0;
+  }
+
+  /**
+   * Returns the offset of the current document's first entry in the order of {@code key}, or -1.
+   */
+  private static int findEntry(Key key, ValueCursor cursor) {
+    byte[] bytes = cursor.bytes;
+    int selected = -1;
+    for (int offset = cursor.start;
+        offset < cursor.end;
+        offset = ValueFields.getEntryEnd(bytes, offset)) {
+      selected =
+          bytes[offset] == key.field && (selected < 0 || key.isDescending) ? offset : selected;
+    }
+    return selected;
   }
 
   /** A missing value comes last in both directions. */

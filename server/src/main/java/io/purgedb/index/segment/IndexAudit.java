@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares the postings of one index, for a range of one copy's ordinals, with the terms of the
  * stored documents. It keeps one fingerprint per ordinal: the sum of the hashes of its key, of its
- * terms with their positions and of its pair terms, or 0 if the index lacks it. Use it on the event
- * loop.
+ * terms with their positions, of its pair terms and of its values, or 0 if the index lacks it. Use
+ * it on the event loop.
  */
 public final class IndexAudit {
   /** The most ordinals that one read of an index covers, at 10 bytes each. */
@@ -150,6 +150,9 @@ public final class IndexAudit {
     int[] keyHashes = part.readKeyHashes();
     PairAudit pairs = new PairAudit();
     long[] sums = sumTermHashes(audits.getFirst().analyzer, part, numbers, pairs);
+    if (!audits.getFirst().analyzer.isOrderedByTerm()) {
+      ValueAudit.addStoredHashes(part, numbers, sums);
+    }
     audits.forEach(audit -> audit.pairAudits.add(pairs));
     for (int number = 0; number < numbers.length; number++) {
       IndexAudit owner = owners[number];
@@ -244,9 +247,11 @@ public final class IndexAudit {
       Document document = documents.get(index);
       terms.clear();
       if (analyzer.analyze(document, terms)) {
+        byte[] values = analyzer.computeValues(document);
         int numberCount = analyzer.isOrderedByTerm() ? terms.count : 1;
         result[index] =
             (long) numberCount * IndexPart.computeKeyHash(document.key())
+                + ValueAudit.sumEntryHashes(values, 0, values.length)
                 + sumOccurrenceHashes(terms, getPairAudit(ordinal + index));
       }
     }

@@ -44,9 +44,9 @@ import java.util.stream.IntStream;
  *
  * <p>A text index has version 7, and the postings of {@link PostingWriter}. Its documents are in
  * the order of their shards, their partition hashes and their arrival, so a partition is a range of
- * numbers. The {@link ValuePages} and the array of those hashes follow the keys. The metadata
- * continues with the offset of the hashes (8), each length code (1), each key prefix (2), and the
- * two arrays of the value pages.
+ * numbers. The {@link ValuePages}, the value columns and the array of those hashes follow the keys.
+ * The metadata continues with the offset of the hashes (8), each length code (1), each key prefix
+ * (2), the two arrays of the value pages, and the array of the {@link ValueColumn}s.
  *
  * <p>An index with a segment of any other version is rebuilt from its copies.
  */
@@ -90,6 +90,10 @@ public final class Segment extends IndexPart {
   final boolean hasPositions;
 
   final ValuePages valuePages;
+
+  /** For the fields that have a value, in their order. */
+  final List<ValueColumn> valueColumns = new ArrayList<>();
+
   private final long partitionHashesOffset;
 
   /** Is empty if the segment has no filter. */
@@ -145,6 +149,9 @@ public final class Segment extends IndexPart {
         hasPositions
             ? new ValuePages(readInts(metadata), readLongs(metadata, metadata.getInt()))
             : ValuePages.NONE;
+    for (int count = hasPositions ? metadata.getInt() : 0; count > 0; count--) {
+      valueColumns.add(ValueColumn.readFrom(metadata));
+    }
   }
 
   static int getVersion(Analyzer analyzer) {
@@ -232,6 +239,11 @@ public final class Segment extends IndexPart {
   }
 
   @Override
+  public TermIterator iterateValues(int[] newNumbers) {
+    return new ValueColumnIterator(this, newNumbers);
+  }
+
+  @Override
   public int getStemCount() {
     return stemCount;
   }
@@ -242,11 +254,12 @@ public final class Segment extends IndexPart {
         + 3L * lengthCodes.length
         + 4L * shortDocuments.numbers().length
         + 12L * valuePages.offsets().length
+        + valueColumns.stream().mapToLong(ValueColumn::getHeapSizeBytes).sum()
         + 8L * (liveBits.length + bloomWords.length)
         + blocks.getHeapSizeBytes();
   }
 
-  private static int[] readInts(ByteBuffer buffer) {
+  static int[] readInts(ByteBuffer buffer) {
     int[] values = new int[buffer.getInt()];
     buffer.asIntBuffer().get(values);
     buffer.position(buffer.position() + values.length * Integer.BYTES);

@@ -86,7 +86,12 @@ final class SegmentBuilder {
     ByteBuilder metadata = finishTerms(writer, mergeTerms(sources, writer, isCancelled), sections);
     if (isText) {
       writer.addTextColumns(
-          metadata, lengthCodes, keyPrefixes, partitionHashes, copyValues(sources, output));
+          metadata,
+          lengthCodes,
+          keyPrefixes,
+          partitionHashes,
+          copyValues(sources, output),
+          writeColumns(sources, output));
     }
     writer.finishSegment(metadata, Segment.getVersion(analyzer));
     return metadata.bytes;
@@ -136,6 +141,15 @@ final class SegmentBuilder {
     return pages.finishPages();
   }
 
+  private List<ValueColumn> writeColumns(int[] sources, RegionWriter output) throws IOException {
+    int[][] newNumbers = computeNewNumbers(sources);
+    List<TermIterator> values = new ArrayList<>();
+    for (int input = 0; input < newNumbers.length; input++) {
+      values.add(inputs.get(input).iterateValues(newNumbers[input]));
+    }
+    return ValueColumnWriter.writeColumns(new TermMerger(values), outputCount, output);
+  }
+
   private List<Section> createSections(char[] shards) {
     int[] counts = new int[emptySections.getLast().shard() + 1];
     for (char shard : shards) {
@@ -183,9 +197,8 @@ final class SegmentBuilder {
     return Arrays.stream(entries).mapToInt(entry -> (int) (entry >> 32)).toArray();
   }
 
-  /** Returns {@code sources} in the order of the output, which may be that of their terms. */
-  private int[] mergeTerms(int[] sources, SegmentWriter writer, AtomicBoolean isCancelled)
-      throws IOException {
+  /** Returns for each document of each input its index in {@code sources}, if it has one. */
+  private int[][] computeNewNumbers(int[] sources) {
     int[][] newNumbers = new int[inputs.size()][];
     for (int input = 0; input < newNumbers.length; input++) {
       newNumbers[input] = new int[inputs.get(input).documentCount];
@@ -194,7 +207,18 @@ final class SegmentBuilder {
     for (int index = 0; index < outputCount; index++) {
       newNumbers[getInput(sources[index])][getNumber(sources[index])] = index;
     }
-    TermMerger merger = new TermMerger(inputs, newNumbers);
+    return newNumbers;
+  }
+
+  /** Returns {@code sources} in the order of the output, which may be that of their terms. */
+  private int[] mergeTerms(int[] sources, SegmentWriter writer, AtomicBoolean isCancelled)
+      throws IOException {
+    int[][] newNumbers = computeNewNumbers(sources);
+    List<TermIterator> terms = new ArrayList<>();
+    for (int input = 0; input < newNumbers.length; input++) {
+      terms.add(inputs.get(input).iterateTerms(newNumbers[input]));
+    }
+    TermMerger merger = new TermMerger(terms);
     boolean isOrderedByTerm = analyzer.isOrderedByTerm();
     int[] orderedSources = isOrderedByTerm ? new int[outputCount] : sources;
     for (TermIterator next; (next = merger.readNextTerm()) != null; ) {

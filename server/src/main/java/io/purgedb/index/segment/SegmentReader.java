@@ -91,6 +91,15 @@ public final class SegmentReader implements PartReader, RegionReader {
         : null;
   }
 
+  /** {@code field} is an index in the value fields. */
+  public ValueColumnReader openColumn(int field) {
+    ValueColumn found = ValueColumn.EMPTY;
+    for (ValueColumn column : segment.valueColumns) {
+      found = column.field() == field ? column : found;
+    }
+    return new ValueColumnReader(segment, found, this);
+  }
+
   @Override
   public ValueCursor openValues() {
     return segment.valuePages.openCursor(segment, this);

@@ -171,7 +171,8 @@ final class SegmentWriter {
       byte[] lengthCodes,
       char[] keyPrefixes,
       int[] partitionHashes,
-      ValuePages values)
+      ValuePages values,
+      List<ValueColumn> columns)
       throws IOException {
     ByteBuilder hashes = new ByteBuilder(0);
     appendInts(hashes, partitionHashes);
@@ -183,6 +184,8 @@ final class SegmentWriter {
     }
     appendInts(metadata, values.firstNumbers());
     appendLongs(metadata, values.offsets());
+    metadata.appendInt(columns.size());
+    columns.forEach(column -> column.writeTo(metadata));
   }
 
   /** Completes and syncs the file. */
@@ -217,7 +220,7 @@ final class SegmentWriter {
     blockGroup.size = 0;
   }
 
-  private static void appendInts(ByteBuilder target, int[] values) {
+  static void appendInts(ByteBuilder target, int[] values) {
     target.appendInt(values.length);
     target.reserve(values.length * Integer.BYTES);
     for (int value : values) {
@@ -225,7 +228,7 @@ final class SegmentWriter {
     }
   }
 
-  private static void appendLongs(ByteBuilder target, long[] values) {
+  static void appendLongs(ByteBuilder target, long[] values) {
     target.appendInt(values.length);
     target.reserve(values.length * Long.BYTES);
     for (long value : values) {

@@ -1,13 +1,11 @@
 package io.purgedb.index.segment;
 
 import io.purgedb.index.postings.Bytes;
-import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.postings.PairTerms;
 import io.purgedb.index.postings.PostingCursor;
 import io.purgedb.index.postings.PostingSink;
 import io.purgedb.index.postings.TermIterator;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +22,8 @@ final class TermMerger {
   /** The iterators whose term was returned last. */
   private int currentMask;
 
-  TermMerger(List<? extends IndexPart> inputs, int[][] newNumbers) {
-    this.iterators = new TermIterator[inputs.size()];
-    Arrays.setAll(iterators, index -> inputs.get(index).iterateTerms(newNumbers[index]));
+  TermMerger(List<TermIterator> inputs) {
+    this.iterators = inputs.toArray(TermIterator[]::new);
     this.prefixes = new long[iterators.length];
     this.activeMask = -1 >>> (Integer.SIZE - iterators.length);
     this.currentMask = activeMask;
