@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -34,7 +35,7 @@ import org.junit.jupiter.api.Test;
 /** Sorts, ranges and facets in segments whose columns have many pages. */
 class ValueColumnTest {
   /** Each of {@code values} has the distinct values of one field. */
-  private record Entry(String id, int wordCount, List<TreeSet<String>> values) {}
+  private record Entry(String id, int wordCount, List<NavigableSet<String>> values) {}
 
   private static final int ID_COUNT = 6000;
   private static final int MAX_WORD_COUNT = 11;
@@ -122,7 +123,7 @@ class ValueColumnTest {
     int[] valueCounts = {
       1, 1, random.nextInt(random.nextInt(50) == 0 ? 20 : 4), random.nextInt(200) == 0 ? 1 : 0
     };
-    List<TreeSet<String>> values = new ArrayList<>();
+    List<NavigableSet<String>> values = new ArrayList<>();
     StringBuilder body = new StringBuilder("{");
     for (int field = 0; field < FIELDS.size(); field++) {
       values.add(new TreeSet<>());
@@ -136,7 +137,7 @@ class ValueColumnTest {
                   values.getLast().stream().map(value -> '"' + value + '"').toList()));
     }
     // Word number n is in one of 2^n documents.
-    int wordCount = 1 + Integer.numberOfTrailingZeros(random.nextInt() | 1 << MAX_WORD_COUNT - 1);
+    int wordCount = 1 + Integer.numberOfTrailingZeros(random.nextInt() | 1 << (MAX_WORD_COUNT - 1));
     String text =
         IntStream.range(0, wordCount).mapToObj(word -> "w" + word).collect(Collectors.joining(" "));
     fixture.write(id, IndexFixture.createContent(body + "\"text\":\"" + text + "\"}"));
@@ -207,13 +208,13 @@ class ValueColumnTest {
         key.isDescending() ? Comparator.reverseOrder() : Comparator.naturalOrder();
     return Comparator.comparing(
         document -> {
-          TreeSet<String> values = getValues(document, key.field());
+          NavigableSet<String> values = getValues(document, key.field());
           return values.isEmpty() ? null : Collections.min(values, order);
         },
         Comparator.nullsLast(order));
   }
 
-  private TreeSet<String> getValues(DocumentKey key, int field) {
+  private NavigableSet<String> getValues(DocumentKey key, int field) {
     return Objects.requireNonNull(entries.get(key)).values.get(field);
   }
 

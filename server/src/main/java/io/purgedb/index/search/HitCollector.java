@@ -1,6 +1,5 @@
 package io.purgedb.index.search;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.IndexPart;
@@ -8,6 +7,7 @@ import io.purgedb.index.postings.PostingCursor;
 import io.purgedb.index.postings.PostingSink;
 import io.purgedb.index.segment.SegmentReader;
 import io.purgedb.model.DocumentKey;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.util.ArrayList;

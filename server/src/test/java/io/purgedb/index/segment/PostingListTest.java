@@ -65,7 +65,7 @@ class PostingListTest {
     RegionWriter output = new RegionWriter(file);
     SegmentWriter writer =
         new SegmentWriter(output, 512, ANALYZER.getSuffixLength(), new long[0], lengthCodes);
-    TermMerger merger = new TermMerger(List.of(buffer), new int[][] {numbers});
+    TermMerger merger = new TermMerger(List.of(buffer.iterateTerms(numbers)));
     for (TermIterator next; (next = merger.readNextTerm()) != null; ) {
       writer.addTerm(next, merger, DOCUMENT_COUNT);
     }
@@ -75,7 +75,7 @@ class PostingListTest {
             new ByteBuilder(0),
             List.of(new Segment.Section(0, 0, DOCUMENT_COUNT, 1, 1, 1)));
     writer.addTextColumns(
-        metadata, lengthCodes, new char[DOCUMENT_COUNT], numbers, ValuePages.NONE);
+        metadata, lengthCodes, new char[DOCUMENT_COUNT], numbers, ValuePages.NONE, List.of());
     writer.finishSegment(metadata, Segment.getVersion(ANALYZER));
     segment = Segment.readFrom(path, file, ANALYZER);
   }
