@@ -9,6 +9,7 @@ import io.purgedb.bench.hosts.HostCommand;
 import io.purgedb.bench.hosts.TableCommand;
 import io.purgedb.bench.mongodb.MongoDbDriver;
 import io.purgedb.bench.report.Report;
+import io.purgedb.bench.search.SearchCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Spec;
     exitCodeOnExecutionException = BenchCommand.EXIT_INCOMPLETE,
     footer =
         "%n'purgedb bench merge FILE...' merges the reports of several generators."
+            + "%n'purgedb bench search URL' compares each class of search with Lucene."
             + "%n'purgedb bench host' samples a machine, and 'purgedb bench table' summarizes a run."
             + "%nExit status: 0 success, 1 wrong answer, 2 invalid option, 3 incomplete run.")
 public final class BenchCommand implements Callable<Integer> {
@@ -55,6 +57,7 @@ public final class BenchCommand implements Callable<Integer> {
     Object tool =
         switch (arguments.length == 0 ? "" : arguments[0]) {
           case "merge" -> new MergeCommand();
+          case "search" -> new SearchCommand(readCredentials());
           case "host" -> new HostCommand();
           case "table" -> new TableCommand();
           default -> null;
@@ -62,7 +65,9 @@ public final class BenchCommand implements Callable<Integer> {
     System.exit(
         tool == null
             ? createCommandLine().execute(arguments)
-            : new CommandLine(tool).execute(Arrays.copyOfRange(arguments, 1, arguments.length)));
+            : new CommandLine(tool)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(Arrays.copyOfRange(arguments, 1, arguments.length)));
   }
 
   static CommandLine createCommandLine() {

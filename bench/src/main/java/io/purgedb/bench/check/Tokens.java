@@ -28,6 +28,11 @@ public final class Tokens {
     words = endWord(output).toString();
   }
 
+  /** Returns the words, separated by single spaces. */
+  public String formatWords() {
+    return words.strip();
+  }
+
   /** Returns whether the words of {@code term} are adjacent and in order in one string value. */
   public boolean containsPhrase(String term) {
     return words.contains(new Tokens(term).words);

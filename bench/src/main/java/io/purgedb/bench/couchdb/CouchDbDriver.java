@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The driver for PurgeDB, CouchDB and any other server with the CouchDB HTTP API. */
 public final class CouchDbDriver implements Driver {
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+  private static final String INDEX_DEFINITION = "{\"nouveau\":{\"text\":{\"fields\":[\"*\"]}}}";
   private static final HttpDecoderConfig DECODER_CONFIG =
       new HttpDecoderConfig()
           .setMaxChunkSize(1 << 20)
@@ -55,12 +56,15 @@ public final class CouchDbDriver implements Driver {
             .toList();
     decoder = new ResponseDecoder(keySpace);
     this.keySpace = keySpace;
+    tlsContext = createTlsContext();
+  }
+
+  static SslContext createTlsContext() throws IOException {
     String caFile = System.getenv("PURGEDB_CA_FILE");
-    tlsContext =
-        SslContextBuilder.forClient()
-            .sslProvider(SslProvider.JDK)
-            .trustManager(caFile == null ? null : new File(caFile))
-            .build();
+    return SslContextBuilder.forClient()
+        .sslProvider(SslProvider.JDK)
+        .trustManager(caFile == null ? null : new File(caFile))
+        .build();
   }
 
   @Override
@@ -74,8 +78,9 @@ public final class CouchDbDriver implements Driver {
     DatabaseSetup.prepareDatabase(
         endpoints,
         ((JdkSslContext) tlsContext).context(),
-        "?q=" + shardCount + (keySpace.isDatabasePartitioned() ? "&partitioned=true" : ""),
-        withTextIndex);
+        shardCount,
+        keySpace.isDatabasePartitioned(),
+        withTextIndex ? INDEX_DEFINITION : null);
   }
 
   @Override

@@ -9,12 +9,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the database and its text index, and waits until the endpoints serve them. */
 final class DatabaseSetup {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-  private static final String INDEX_DEFINITION = "{\"nouveau\":{\"text\":{\"fields\":[\"*\"]}}}";
   private static final Duration NOT_FOUND_TIMEOUT = Duration.ofSeconds(10);
 
   private final HttpClient client;
@@ -23,9 +23,15 @@ final class DatabaseSetup {
     this.client = client;
   }
 
+  /** Creates no index if {@code designDocument} is null. */
   static void prepareDatabase(
-      List<Endpoint> endpoints, SSLContext tlsContext, String creationQuery, boolean withTextIndex)
+      List<Endpoint> endpoints,
+      SSLContext tlsContext,
+      int shardCount,
+      boolean isPartitioned,
+      @Nullable String designDocument)
       throws IOException, InterruptedException {
+    String creationQuery = "?q=" + shardCount + (isPartitioned ? "&partitioned=true" : "");
     try (HttpClient client = createClient(tlsContext)) {
       DatabaseSetup setup = new DatabaseSetup(client);
       List<Endpoint> reachable = endpoints.stream().filter(setup::isReachable).toList();
@@ -33,15 +39,12 @@ final class DatabaseSetup {
         throw new IOException("no URL is reachable; first: " + endpoints.getFirst().databaseUrl());
       }
       setup.awaitStatus(reachable.getFirst(), "PUT", creationQuery, "", Set.of(201, 202, 412));
-      if (withTextIndex) {
+      if (designDocument != null) {
         setup.awaitStatus(
-            reachable.getFirst(),
-            "PUT",
-            "/_design/search",
-            INDEX_DEFINITION,
-            Set.of(201, 202, 409));
+            reachable.getFirst(), "PUT", "/_design/search", designDocument, Set.of(201, 202, 409));
       }
-      String probePath = withTextIndex ? RequestEncoder.QUERY_PATH + "?q=probe&limit=1" : "";
+      String probePath =
+          designDocument != null ? RequestEncoder.QUERY_PATH + "?q=probe&limit=1" : "";
       for (Endpoint endpoint : reachable) {
         setup.awaitStatus(endpoint, "GET", probePath, "", Set.of(200));
       }

@@ -94,15 +94,11 @@ public final class DocumentGenerator {
     output.writeByte('"');
   }
 
-  /** Returns the language of the notes. Each but the European one has 5% of clinical documents. */
+  /** Returns the language of the notes. */
   public Language getLanguage(DocumentId id) {
-    return switch (isClinical ? createRandom(id, LANGUAGE_SALT).nextInt(20) : -1) {
-      case 0 -> Language.CHINESE;
-      case 1 -> Language.JAPANESE;
-      case 2 -> Language.THAI;
-      case 3 -> Language.ARABIC;
-      default -> Language.EUROPEAN;
-    };
+    return isClinical
+        ? Language.sampleClinical(createRandom(id, LANGUAGE_SALT))
+        : Language.EUROPEAN;
   }
 
   /** Returns the hyphenated surname of a clinical document. */
@@ -115,11 +111,14 @@ public final class DocumentGenerator {
     return FIRST_BIRTH_DATE.plusDays(dayCount).toString();
   }
 
-  /** Returns a Zipfian diagnosis code in the form of ICD-10, such as {@code E11.9}. */
   public String getCode(DocumentId id, int index) {
+    return sampleCode(createRandom(id, CODE_SALT + index));
+  }
+
+  /** Returns a Zipfian diagnosis code in the form of ICD-10, such as {@code E11.9}. */
+  public static String sampleCode(RandomGenerator random) {
     // The multiplier is coprime to CODE_COUNT, and spreads the frequent codes over the categories.
-    int code =
-        Zipf.sampleRank(createRandom(id, CODE_SALT + index), CODE_COUNT) * 7_919 % CODE_COUNT;
+    int code = Zipf.sampleRank(random, CODE_COUNT) * 7_919 % CODE_COUNT;
     return Character.toString('A' + code / 1000)
         + (code / 100 % 10)
         + (code / 10 % 10)

@@ -21,17 +21,28 @@ public enum Language {
   private static final String THAI_VOWELS = "ะา\u0E31\u0E34\u0E35\u0E37\u0E38\u0E39";
   private static final String ARABIC_LETTERS = "ابتثجحخدذرزسشصضطظعغفقكلمنهوي";
 
+  /** Each language but the European one has 5% of clinical documents. */
+  public static Language sampleClinical(RandomGenerator random) {
+    return switch (random.nextInt(20)) {
+      case 0 -> CHINESE;
+      case 1 -> JAPANESE;
+      case 2 -> THAI;
+      case 3 -> ARABIC;
+      default -> EUROPEAN;
+    };
+  }
+
   /** Returns whether a space separates two words. */
   public boolean hasSpaces() {
     return this == EUROPEAN || this == ARABIC;
   }
 
-  int getWordCount() {
+  public int getWordCount() {
     return this == EUROPEAN ? Vocabulary.WORD_COUNT : 30_000;
   }
 
   /** Returns the word of frequency rank {@code rank}; rank 0 is the most frequent. */
-  String getWord(int rank) {
+  public String getWord(int rank) {
     RandomGenerator random = new SplittableRandom(31L * rank + name().hashCode());
     return switch (this) {
       case EUROPEAN -> Vocabulary.getWord(rank);
