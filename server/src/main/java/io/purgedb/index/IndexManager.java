@@ -3,6 +3,7 @@ package io.purgedb.index;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.analysis.FieldAnalyzer;
+import io.purgedb.index.feed.CopyFeeders;
 import io.purgedb.index.feed.IndexCheckpoint;
 import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.index.feed.ManagedIndex;
@@ -145,6 +146,7 @@ public final class IndexManager {
   /** Erases the indexes of {@code copy}, which is not used again. */
   public void removeIndexes(ShardStore copy) {
     List<FedCopy> indexes = table.indexesByCopy.remove(copy);
+    table.feedersByCopy.remove(copy);
     if (indexes != null) {
       List.copyOf(indexes).forEach(this::removeCopy);
     }
@@ -206,7 +208,8 @@ public final class IndexManager {
       table.indexesByPath.put(path, index);
       resources.haltOnFailure(eraser.awaitErasure(path).thenRun(index::open));
     }
-    FedCopy fed = index.addCopy(copy, isFirstCopy, isRebuild);
+    CopyFeeders feeders = table.feedersByCopy.computeIfAbsent(copy, _ -> new CopyFeeders());
+    FedCopy fed = index.addCopy(copy, feeders, isFirstCopy, isRebuild);
     Objects.requireNonNull(table.indexesByCopy.get(copy)).add(fed);
     table.invalidateLookup();
     poller.markActive(index);
@@ -263,7 +266,7 @@ public final class IndexManager {
                 checkpointName.equals(
                     PurgeCheckpoint.INDEX_PREFIX
                         + IndexCheckpoint.formatIndexId(fed.index().indexId)))
-        .mapToLong(fed -> fed.feeder().estimatePendingCount())
+        .mapToLong(fed -> fed.feeder().estimateBuildCount())
         .sum();
   }
 
@@ -293,6 +296,7 @@ public final class IndexManager {
     List<ManagedIndex> indexes = List.copyOf(table.indexesByPath.values());
     table.indexesByPath.clear();
     table.indexesByCopy.clear();
+    table.feedersByCopy.clear();
     table.invalidateLookup();
     List<CompletableFuture<Void>> tasks = new ArrayList<>();
     tasks.add(eraser.close());

@@ -1,5 +1,6 @@
 package io.purgedb.index;
 
+import io.purgedb.index.feed.CopyFeeders;
 import io.purgedb.index.feed.ManagedIndex;
 import io.purgedb.index.feed.ManagedIndex.FedCopy;
 import io.purgedb.storage.ShardStore;
@@ -18,6 +19,7 @@ final class IndexTable {
 
   final Map<Path, ManagedIndex> indexesByPath = new LinkedHashMap<>();
   final Map<ShardStore, List<FedCopy>> indexesByCopy = new LinkedHashMap<>();
+  final Map<ShardStore, CopyFeeders> feedersByCopy = new LinkedHashMap<>();
   private @Nullable CopyLookup lastLookup;
 
   /** Must follow each change of {@link #indexesByCopy}. */

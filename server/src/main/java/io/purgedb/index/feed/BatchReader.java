@@ -10,8 +10,10 @@ import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one batch of a copy's changes.
@@ -30,19 +32,30 @@ final class BatchReader {
   private final ShardStore copy;
   private final IndexConsumer consumer;
   private final int maxDocumentCount;
+  private final @Nullable SharedDocuments shared;
+  private final long maxSequence;
   private final IntArrayList removedOrdinals = new IntArrayList();
   private final IntArrayList reindexedOrdinals = new IntArrayList();
   private final LongArrayList reindexedSequences = new LongArrayList();
   private final List<CompletableFuture<Document>> loads = new ArrayList<>();
   private long scannedSequence;
+  private long endSequence;
   private int scannedCount;
   private int coldCount;
   private boolean isComplete;
 
-  BatchReader(ShardStore copy, IndexConsumer consumer, int maxDocumentCount) {
+  /** With {@code shared}, the batch ends no later than the one that it came from. */
+  BatchReader(ShardStore copy, IndexConsumer consumer, int maxDocumentCount, @Nullable SharedDocuments shared) {
+    this.shared = shared;
+    this.maxSequence = shared == null ? Long.MAX_VALUE : shared.endSequence;
     this.copy = copy;
     this.consumer = consumer;
     this.maxDocumentCount = maxDocumentCount;
+  }
+
+  /** Returns the last update sequence of the batch, as soon as its read has started. */
+  long getEndSequence() {
+    return endSequence;
   }
 
   boolean isComplete() {
@@ -61,6 +74,11 @@ final class BatchReader {
     while (loads.size() < reindexedOrdinals.size()
         && cachedBytes < MAX_BATCH_BYTES
         && coldCount < maxColdLoadCount) {
+      Document sharedDocument = findSharedDocument(loads.size());
+      if (sharedDocument != null) {
+        loads.add(CompletableFuture.completedFuture(sharedDocument));
+        continue;
+      }
       CompletableFuture<Document> load =
           copy.load(copy.getKey(reindexedOrdinals.getInt(loads.size())), false);
       loads.add(load);
@@ -73,6 +91,7 @@ final class BatchReader {
       }
     }
     Position end = limitBatch(loads.size(), start, scanned);
+    endSequence = end.updateSequence();
     return coldCount == 0
         ? CompletableFuture.completedFuture(createBatch(end, listLoadedDocuments()))
         : Futures.awaitAll(loads).thenApply(_ -> createBatch(end, listLoadedDocuments()));
@@ -82,19 +101,33 @@ final class BatchReader {
   CompletableFuture<Batch> readBatchOffLoop(Position start) {
     Position scanned = scanChanges(start);
     List<DocumentKey> keys = new ArrayList<>(reindexedOrdinals.size());
+    List<@Nullable Document> sharedDocuments = new ArrayList<>(reindexedOrdinals.size());
     for (long sizeBytes = 0;
-        keys.size() < reindexedOrdinals.size() && sizeBytes < MAX_BATCH_BYTES; ) {
-      keys.add(copy.getKey(reindexedOrdinals.getInt(keys.size())));
-      sizeBytes += copy.getRecordSizeBytes(keys.getLast());
+        sharedDocuments.size() < reindexedOrdinals.size() && sizeBytes < MAX_BATCH_BYTES; ) {
+      int index = sharedDocuments.size();
+      sharedDocuments.add(findSharedDocument(index));
+      if (sharedDocuments.getLast() == null) {
+        keys.add(copy.getKey(reindexedOrdinals.getInt(index)));
+        sizeBytes += copy.getRecordSizeBytes(keys.getLast());
+      }
     }
-    Position end = limitBatch(keys.size(), start, scanned);
-    return copy.loadAll(keys, false).thenApply(documents -> createBatch(end, documents));
+    Position end = limitBatch(sharedDocuments.size(), start, scanned);
+    endSequence = end.updateSequence();
+    return copy.loadAll(keys, false)
+        .thenApply(
+            loaded -> {
+              Iterator<Document> nextLoaded = loaded.iterator();
+              List<Document> documents = new ArrayList<>(sharedDocuments.size());
+              sharedDocuments.forEach(
+                  document -> documents.add(document == null ? nextLoaded.next() : document));
+              return createBatch(end, documents);
+            });
   }
 
   /** Returns the position after the changes that it has classified. */
   private Position scanChanges(Position start) {
     scannedSequence = start.updateSequence();
-    while (!isComplete && getRemainingCount() > 0) {
+    while (!isComplete && scannedSequence < maxSequence && getRemainingCount() > 0) {
       isComplete = scanGroup(getRemainingCount());
     }
     return isComplete
@@ -113,6 +146,10 @@ final class BatchReader {
     return new Position(reindexedSequences.getLong(documentCount - 1), start.purgeSequence());
   }
 
+  private @Nullable Document findSharedDocument(int index) {
+    return shared == null ? null : shared.findDocument(reindexedSequences.getLong(index));
+  }
+
   private int getRemainingCount() {
     return maxDocumentCount - reindexedOrdinals.size() - scannedCount / SCANS_PER_LOAD;
   }
@@ -127,9 +164,14 @@ final class BatchReader {
         copy.scanTable(
             scannedSequence,
             (sequence, ordinal) ->
-                reindexedOrdinals.size() < startIndex + maxCount
+                sequence <= maxSequence
+                    && reindexedOrdinals.size() < startIndex + maxCount
                     && reindexedOrdinals.add(ordinal)
                     && reindexedSequences.add(sequence));
+    if (!isLast && reindexedOrdinals.size() == startIndex) {
+      // The next change follows maxSequence.
+      scannedSequence = maxSequence;
+    }
     int keptCount = startIndex;
     for (int index = startIndex; index < reindexedOrdinals.size(); index++) {
       scannedCount++;

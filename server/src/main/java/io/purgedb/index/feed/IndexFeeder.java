@@ -1,5 +1,6 @@
 package io.purgedb.index.feed;
 
+import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.feed.IndexStatus.State;
 import io.purgedb.index.feed.WaiterQueue.WaitListener;
 import io.purgedb.index.feed.WaiterQueue.Waiter;
@@ -28,7 +29,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps one {@link IndexConsumer} current: it feeds it changes, synced or not, and advances its
  * purge checkpoint after each commit. Without queries it feeds rarely, so that one batch covers all
- * the updates of a frequently updated document.
+ * the updates of a frequently updated document. It shares such batches with the copy's other
+ * feeders ({@link CopyFeeders}).
  *
  * <p>States: {@code OPENING} becomes {@code READY} with a built commit, and otherwise {@code
  * BUILDING}. That and {@code REBUILDING} become {@code READY} with the first complete batch. An
@@ -50,10 +52,16 @@ public final class IndexFeeder {
   private static final int MIN_OFFLOADED_BACKLOG_SLICE_COUNT = 2 * OFFLOADED_SLICE_COUNT;
 
   private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MAX_OFFER_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long STALL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** Documents for the next batch. {@code taken} completes once they are used or discarded. */
+  private record Offer(SharedDocuments documents, long offeredAtNanos, CompletableFuture<Void> taken) {}
+
   private final IndexResources resources;
+  private final CopyFeeders siblings;
+  private final boolean dependsOnContent;
   private final ShardStore copy;
   private final IndexConsumer consumer;
   private final IndexCheckpoint checkpoint;
@@ -66,6 +74,11 @@ public final class IndexFeeder {
 
   /** The index reflects the copy as of this update sequence. */
   private long completeSequence = -1;
+
+  /** The end of the running batch, once its read has started. */
+  private long readSequence;
+
+  private @Nullable Offer offer;
 
   private int maxColdLoadCount = 1;
   private boolean isOpen;
@@ -97,7 +110,8 @@ public final class IndexFeeder {
       IndexResources resources,
       ShardStore copy,
       long indexId,
-      long termVersion,
+      Analyzer analyzer,
+      CopyFeeders siblings,
       IndexConsumer consumer,
       boolean isQueried,
       boolean isRebuild,
@@ -105,7 +119,10 @@ public final class IndexFeeder {
     this.resources = resources;
     this.copy = copy;
     this.consumer = consumer;
-    this.checkpoint = new IndexCheckpoint(copy, indexId, termVersion);
+    this.checkpoint = new IndexCheckpoint(copy, indexId, analyzer.getTermVersion());
+    this.dependsOnContent = analyzer.dependsOnContent();
+    // A view maps its batches far too slowly for other indexes to wait for it.
+    this.siblings = analyzer.mapsDocuments() ? new CopyFeeders() : siblings;
     this.invalidationListener = invalidationListener;
     this.isQueried = isQueried;
     this.deferral = new BatchDeferral(resources, copy, isQueried);
@@ -134,6 +151,7 @@ public final class IndexFeeder {
       consumer.startBuild(buildId, position);
     }
     isOpen = true;
+    siblings.addFeeder(this);
 
     if (!acceptsQueries()) {
       waiters.failQueries(resources.loop.getNanos(), createRefusal());
@@ -217,6 +235,9 @@ public final class IndexFeeder {
     if (!waiters.isEmpty()) {
       waiters.failQueries(nowNanos - QUERY_TIMEOUT_NANOS, createUnavailable("is too far behind"));
     }
+    if (offer != null && nowNanos - offer.offeredAtNanos >= MAX_OFFER_AGE_NANOS) {
+      takeOffer();
+    }
     if (deferral.pollInterval(nowNanos)
         || state != State.READY
         || !waiters.isEmpty()
@@ -282,7 +303,7 @@ public final class IndexFeeder {
     }
   }
 
-  private void requestBatch() {
+  void requestBatch() {
     if (!needsBatch()) {
       return;
     }
@@ -290,7 +311,7 @@ public final class IndexFeeder {
       startBatch();
     } else if (isQueued) {
       isBatchRequested = true;
-    } else {
+    } else if (!awaitsOtherBuild()) {
       isQueued = true;
       long queuedAtNanos = resources.loop.getNanos();
       resources.backgroundBatches.submitTask(
@@ -309,7 +330,7 @@ public final class IndexFeeder {
   private CompletableFuture<Void> runBackgroundBatches(int remainingCount) {
     boolean isRequested = isBatchRequested;
     isBatchRequested = false;
-    if (isRequested && remainingCount > 0 && needsBatch()) {
+    if (isRequested && remainingCount > 0 && needsBatch() && !awaitsOtherBuild()) {
       return startBatch().thenCompose(_ -> runBackgroundBatches(remainingCount - 1));
     }
     isQueued = false;
@@ -318,6 +339,66 @@ public final class IndexFeeder {
       requestBatch();
     }
     return CompletableFuture.completedFuture(null);
+  }
+
+  private boolean awaitsOtherBuild() {
+    return isBuildingContent() && !siblings.leadsBuilds(this);
+  }
+
+  /** A rebuild and the id index are excluded, because queries have relied on them. */
+  boolean isBuildingContent() {
+    return state == State.BUILDING && dependsOnContent;
+  }
+
+  long getReadSequence() {
+    return Math.max(readSequence, position.updateSequence());
+  }
+
+  boolean acceptsOffer() {
+    return offer == null && !waiters.hasQuery();
+  }
+
+  /** Returns when it takes its offer, if that ends at {@code endSequence}; otherwise null. */
+  @Nullable CompletableFuture<Void> findOffer(long endSequence) {
+    return offer != null && offer.documents.endSequence == endSequence ? offer.taken : null;
+  }
+
+  private void offerBatch(BatchReader reader, CompletableFuture<Batch> read, boolean isOffloaded) {
+    List<IndexFeeder> followers =
+        siblings.listFollowers(this, position.updateSequence(), reader.getEndSequence());
+    if (!followers.isEmpty()) {
+      SharedDocuments documents = new SharedDocuments(reader, isOffloaded);
+      read.whenComplete((batch, _) -> documents.finishLoad(batch));
+      WorkClass workClass = selectWorkClass();
+      followers.forEach(follower -> follower.receiveOffer(documents, workClass));
+    }
+  }
+
+  /** Starts a batch in {@code workClass}, so that the feeder that waits for it is not demoted. */
+  private void receiveOffer(SharedDocuments documents, WorkClass workClass) {
+    long nowNanos = resources.loop.getNanos();
+    offer = new Offer(documents, nowNanos, new CompletableFuture<>());
+    deferral.restartInterval(nowNanos);
+    documents.loaded.thenRun(
+        () -> {
+          if (!isFeeding) {
+            startBatch();
+          }
+          CompletableFuture<Void> start = batchStart;
+          if (!start.isDone() && workClass != WorkClass.MAINTENANCE) {
+            resources.queueTask(workClass).thenRun(() -> start.complete(null));
+          }
+        });
+  }
+
+  private @Nullable SharedDocuments takeOffer() {
+    Offer taken = offer;
+    offer = null;
+    if (taken == null) {
+      return null;
+    }
+    taken.taken.complete(null);
+    return taken.documents;
   }
 
   private boolean needsBatch() {
@@ -334,8 +415,12 @@ public final class IndexFeeder {
             .whenComplete(
                 (ignored, failure) -> {
                   isFeeding = false;
+                  readSequence = 0;
                   if (failure != null) {
+                    takeOffer();
                     waiters.failAll(createUnavailable("cannot read its copy"));
+                  } else if (offer != null) {
+                    startBatch();
                   } else if (!waiters.isEmpty()
                       || completeSequence < position.updateSequence()
                       || state != State.READY) {
@@ -381,17 +466,38 @@ public final class IndexFeeder {
     if (consumer.isStalled() || resources.loadedBatchBytes > MAX_LOADED_BYTES) {
       return resources.loop.delay(STALL_RETRY_NANOS);
     }
+    if (offer != null && !offer.documents.loaded.isDone()) {
+      return offer.documents.loaded;
+    }
+    CompletableFuture<Void> laggingOffer =
+        offer != null || waiters.hasQuery() ? null : siblings.findOffer(position.updateSequence());
+    if (laggingOffer != null) {
+      // That feeder can share the next batch too, once it has taken the previous one.
+      CompletableFuture<Void> start = new CompletableFuture<>();
+      batchStart = start;
+      laggingOffer
+          .thenCompose(_ -> resources.queueTask(selectWorkClass()))
+          .thenRun(() -> start.complete(null));
+      return start.thenCompose(_ -> feedBatch());
+    }
+    SharedDocuments shared = takeOffer();
     int sliceDocumentCount = resources.config.maxBatchDocumentCount();
     boolean isOffloaded =
-        consumer.canAnalyzeAhead()
-            && copy.estimateChangeCount(position.updateSequence())
-                >= (long) MIN_OFFLOADED_BACKLOG_SLICE_COUNT * sliceDocumentCount;
+        shared != null
+            ? shared.isOffloaded
+            : consumer.canAnalyzeAhead()
+                && copy.estimateChangeCount(position.updateSequence())
+                    >= (long) MIN_OFFLOADED_BACKLOG_SLICE_COUNT * sliceDocumentCount;
     BatchReader reader =
         new BatchReader(
-            copy, consumer, sliceDocumentCount * (isOffloaded ? OFFLOADED_SLICE_COUNT : 1));
-    return (isOffloaded
-            ? reader.readBatchOffLoop(position)
-            : reader.readBatch(position, maxColdLoadCount))
+            copy, consumer, sliceDocumentCount * (isOffloaded ? OFFLOADED_SLICE_COUNT : 1), shared);
+    CompletableFuture<Batch> read =
+        isOffloaded ? reader.readBatchOffLoop(position) : reader.readBatch(position, maxColdLoadCount);
+    readSequence = reader.getEndSequence();
+    if (shared == null && !waiters.hasQuery()) {
+      offerBatch(reader, read, isOffloaded);
+    }
+    return read
         .thenCompose(
             batch -> {
               resources.loadedBatchBytes += batch.sizeBytes();
@@ -431,10 +537,14 @@ public final class IndexFeeder {
             appliedPosition -> {
               position = appliedPosition;
               if (isComplete && position.equals(batch.position()) && checkValidity()) {
+                boolean endsBuild = isBuildingContent();
                 state = State.READY;
                 lacksLiveDocuments = false;
                 completeSequence = position.updateSequence();
                 waiters.completeThrough(completeSequence);
+                if (endsBuild) {
+                  siblings.resumeBuilds();
+                }
               }
             });
   }
@@ -492,6 +602,11 @@ public final class IndexFeeder {
         : state != State.REBUILDING;
   }
 
+  /** Adds the changes of a build that this one waits for, so that the result falls meanwhile. */
+  public long estimateBuildCount() {
+    return estimatePendingCount() + siblings.estimateAwaitedCount(this);
+  }
+
   public long estimatePendingCount() {
     ShardStore.Statistics statistics = copy.getStatistics();
     return Math.min(
@@ -509,6 +624,8 @@ public final class IndexFeeder {
 
   public void close() {
     isClosed = true;
+    siblings.removeFeeder(this);
+    takeOffer();
     consumer.close();
     waiters.failAll(createRefusal());
   }

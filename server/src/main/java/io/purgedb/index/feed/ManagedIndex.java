@@ -119,14 +119,15 @@ public final class ManagedIndex {
     nextErasureNanos = resources.drawTime(deadlineNanos / 2, deadlineNanos / 6);
   }
 
-  public FedCopy addCopy(ShardStore copy, boolean isFirstCopy, boolean isRebuild) {
+  public FedCopy addCopy(ShardStore copy, CopyFeeders siblings, boolean isFirstCopy, boolean isRebuild) {
     IndexMember member = segments.addMember(copy, isFirstCopy);
     IndexFeeder feeder =
         new IndexFeeder(
             resources,
             copy,
             indexId,
-            analyzer.getTermVersion(),
+            analyzer,
+            siblings,
             member,
             member.isQueried(),
             isRebuild,
