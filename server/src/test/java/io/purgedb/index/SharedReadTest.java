@@ -63,7 +63,9 @@ class SharedReadTest {
     fixture.scheduler.runUntil(() -> isReady(TEXT_INDEX + 2) && isReady(TEXT_INDEX + 3));
   }
 
-  /** Each purge follows the read of a batch that has the document, at another step of its feeders. */
+  /**
+   * Each purge follows the read of a batch that has the document, at another step of its feeders.
+   */
   @Test
   void documentThatIsPurgedAfterItsReadEntersNoIndex() {
     writeDocuments();

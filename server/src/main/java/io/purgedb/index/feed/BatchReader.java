@@ -45,7 +45,11 @@ final class BatchReader {
   private boolean isComplete;
 
   /** With {@code shared}, the batch ends no later than the one that it came from. */
-  BatchReader(ShardStore copy, IndexConsumer consumer, int maxDocumentCount, @Nullable SharedDocuments shared) {
+  BatchReader(
+      ShardStore copy,
+      IndexConsumer consumer,
+      int maxDocumentCount,
+      @Nullable SharedDocuments shared) {
     this.shared = shared;
     this.maxSequence = shared == null ? Long.MAX_VALUE : shared.endSequence;
     this.copy = copy;

@@ -61,7 +61,10 @@ public final class CopyFeeders {
   /** Returns the changes that the leading build has left, if {@code feeder} depends on it. */
   long estimateAwaitedCount(IndexFeeder feeder) {
     IndexFeeder leader = leadingBuild;
-    return leader != null && leader.isBuildingContent() && feeder.isBuildingContent() && !leader.equals(feeder)
+    return leader != null
+            && leader.isBuildingContent()
+            && feeder.isBuildingContent()
+            && !leader.equals(feeder)
         ? leader.estimatePendingCount()
         : 0;
   }

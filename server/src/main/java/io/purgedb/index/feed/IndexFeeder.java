@@ -57,7 +57,8 @@ public final class IndexFeeder {
   private static final long STALL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** Documents for the next batch. {@code taken} completes once they are used or discarded. */
-  private record Offer(SharedDocuments documents, long offeredAtNanos, CompletableFuture<Void> taken) {}
+  private record Offer(
+      SharedDocuments documents, long offeredAtNanos, CompletableFuture<Void> taken) {}
 
   private final IndexResources resources;
   private final CopyFeeders siblings;
@@ -492,22 +493,23 @@ public final class IndexFeeder {
         new BatchReader(
             copy, consumer, sliceDocumentCount * (isOffloaded ? OFFLOADED_SLICE_COUNT : 1), shared);
     CompletableFuture<Batch> read =
-        isOffloaded ? reader.readBatchOffLoop(position) : reader.readBatch(position, maxColdLoadCount);
+        isOffloaded
+            ? reader.readBatchOffLoop(position)
+            : reader.readBatch(position, maxColdLoadCount);
     readSequence = reader.getEndSequence();
     if (shared == null && !waiters.hasQuery()) {
       offerBatch(reader, read, isOffloaded);
     }
-    return read
-        .thenCompose(
-            batch -> {
-              resources.loadedBatchBytes += batch.sizeBytes();
-              return (isOffloaded
-                      ? consumer
-                          .analyzeAhead(batch, sliceDocumentCount)
-                          .thenCompose(slices -> applySlices(slices, reader.isComplete()))
-                      : applyBatch(batch, reader.isComplete()))
-                  .whenComplete((_, _) -> resources.loadedBatchBytes -= batch.sizeBytes());
-            });
+    return read.thenCompose(
+        batch -> {
+          resources.loadedBatchBytes += batch.sizeBytes();
+          return (isOffloaded
+                  ? consumer
+                      .analyzeAhead(batch, sliceDocumentCount)
+                      .thenCompose(slices -> applySlices(slices, reader.isComplete()))
+                  : applyBatch(batch, reader.isComplete()))
+              .whenComplete((_, _) -> resources.loadedBatchBytes -= batch.sizeBytes());
+        });
   }
 
   /** Each slice waits for its turn, so a query that begins to wait lends it its class. */

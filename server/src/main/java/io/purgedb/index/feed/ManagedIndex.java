@@ -119,7 +119,8 @@ public final class ManagedIndex {
     nextErasureNanos = resources.drawTime(deadlineNanos / 2, deadlineNanos / 6);
   }
 
-  public FedCopy addCopy(ShardStore copy, CopyFeeders siblings, boolean isFirstCopy, boolean isRebuild) {
+  public FedCopy addCopy(
+      ShardStore copy, CopyFeeders siblings, boolean isFirstCopy, boolean isRebuild) {
     IndexMember member = segments.addMember(copy, isFirstCopy);
     IndexFeeder feeder =
         new IndexFeeder(

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * key a new sequence, so no former state can be found after it.
  */
 final class SharedDocuments {
-  /** The sequence of its last change, or {@code Long.MAX_VALUE} if it reached the end of the changes. */
+  /**
+   * The sequence of its last change, or {@code Long.MAX_VALUE} if it reached the end of the
+   * changes.
+   */
   final long endSequence;
 
   final boolean isOffloaded;
@@ -31,7 +34,8 @@ final class SharedDocuments {
   /** {@code batch} is null after a failure, which each index then meets in its own read. */
   void finishLoad(@Nullable Batch batch) {
     for (int index = 0; batch != null && index < batch.documents().size(); index++) {
-      documentsBySequence.put(batch.reindexedSequences().getLong(index), batch.documents().get(index));
+      documentsBySequence.put(
+          batch.reindexedSequences().getLong(index), batch.documents().get(index));
     }
     loaded.complete(null);
   }
