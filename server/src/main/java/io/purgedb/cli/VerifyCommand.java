@@ -58,6 +58,11 @@ final class VerifyCommand implements Callable<Integer> {
       description = "The copies that each node verifies at a time, 1 to 16. Default: 2.")
   int concurrency = 2;
 
+  @Option(
+      names = "--quick",
+      description = "Checks only the logs' checksums and the copies' digests, and no index.")
+  boolean isQuick;
+
   private final int runId = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
   private final AtomicLong checkedCount = new AtomicLong();
   private final AtomicLong changingCount = new AtomicLong();
@@ -82,7 +87,7 @@ final class VerifyCommand implements Callable<Integer> {
         (System.nanoTime() - startNanos) / 1e9,
         changingCount.get());
     if (differenceCount.get() == 0 && unverifiedCount.get() == 0) {
-      System.out.println("All copies and indexes are identical.");
+      System.out.println(isQuick ? "All logs are intact, and all copies have equal digests. No index was checked." : "All copies and indexes are identical.");
       return 0;
     }
     System.out.printf(
@@ -154,6 +159,7 @@ final class VerifyCommand implements Callable<Integer> {
                     ? "/_cluster/_verify?database=%s&"
                     : "/%s/_verify?")
                 .formatted(ApiClient.encodeComponent(copy.database()))
+            + (isQuick ? "quick=true&" : "")
             + "shard=%d&node=%d&run=%d&cursor=".formatted(copy.shard(), copy.node(), runId);
     try {
       Long cursor = 0L;

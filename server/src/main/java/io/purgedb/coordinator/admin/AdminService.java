@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.admin;
 
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.cluster.AcceptedLosses;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
@@ -424,6 +425,26 @@ public final class AdminService {
    */
   public CompletableFuture<VerifyResult> verifyCopy(
       DatabaseInfo database, int shardIndex, int nodeId, long cursor, int runId) {
+    return runVerifyStep(CopyVerification.VERIFY, database, shardIndex, nodeId, cursor, runId);
+  }
+
+  /** As {@link #verifyCopy}, with only the checksums of the log and the digests of the keys. */
+  public CompletableFuture<VerifyResult> verifyCopyDigests(
+      DatabaseInfo database, int shardIndex, int nodeId, long cursor, int runId) {
+    if (!metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_7)) {
+      throw DatabaseException.createBadRequest("A quick verification needs feature level 7.");
+    }
+    if (runId == 0) {
+      throw DatabaseException.createBadRequest(
+          "A quick verification needs a positive `run`, whose steps share one read of each log.");
+    }
+    return runVerifyStep(
+        CopyVerification.VERIFY_DIGESTS, database, shardIndex, nodeId, cursor, runId);
+  }
+
+  private CompletableFuture<VerifyResult> runVerifyStep(
+      Method<CopyVerification.Step, VerifyResult> method,
+      DatabaseInfo database, int shardIndex, int nodeId, long cursor, int runId) {
     if (!database.placement().get(shardIndex).contains(nodeId)) {
       throw DatabaseException.createNotFound(
           "Node %d has no copy of shard %d.".formatted(nodeId, shardIndex));
@@ -434,7 +455,7 @@ public final class AdminService {
         .thenComposeAsync(
             step ->
                 CopyVerification.callUnlessDown(
-                    parts.rpc(), nodeId, CopyVerification.VERIFY, step, VERIFY_TIMEOUT_NANOS),
+                    parts.rpc(), nodeId, method, step, VERIFY_TIMEOUT_NANOS),
             parts.loop());
   }
 

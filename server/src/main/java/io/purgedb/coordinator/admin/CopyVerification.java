@@ -1,5 +1,7 @@
 package io.purgedb.coordinator.admin;
 
+import java.util.Set;
+import java.util.Arrays;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.admin.VerifyResult.Difference;
@@ -40,6 +42,11 @@ final class CopyVerification {
 
   static final Method<Step, VerifyResult> VERIFY =
       AdminJson.createMethod(MethodId.VERIFY_COPY, Step.class, VerifyResult.class)
+          .withRouting(WorkerRouting.toOwner(Step::shard));
+
+  /** Compares digests instead of records, and reads no index. Requires feature level 7. */
+  static final Method<Step, VerifyResult> VERIFY_DIGESTS =
+      AdminJson.createMethod(MethodId.VERIFY_COPY_DIGESTS, Step.class, VerifyResult.class)
           .withRouting(WorkerRouting.toOwner(Step::shard));
 
   private static final int MAX_STEP_KEY_COUNT = IndexAudit.MAX_ORDINAL_COUNT;
@@ -86,19 +93,32 @@ final class CopyVerification {
 
   static void registerMethods(WorkerParts parts) {
     AtomicInteger runningCount = new AtomicInteger();
+    ChecksumPasses passes = new ChecksumPasses(parts.store());
+    for (Method<Step, VerifyResult> method : List.of(VERIFY, VERIFY_DIGESTS)) {
+      parts
+          .rpc()
+          .register(
+              method,
+              step -> {
+                LocalCopy copy = getServingCopy(parts, step.shard());
+                if (runningCount.get() == MAX_RUNNING_COUNT) {
+                  throw DatabaseException.createUnavailable("Too many verifications are running.");
+                }
+                runningCount.incrementAndGet();
+                CopyVerification verification = new CopyVerification(parts, copy, step.cursor());
+                return (method.equals(VERIFY)
+                        ? verification.runStep(step.runId())
+                        : verification.runQuickStep(passes.joinPass(step.runId())))
+                    .whenComplete((_, _) -> runningCount.decrementAndGet());
+              });
+    }
     parts
         .rpc()
         .register(
-            VERIFY,
-            step -> {
-              LocalCopy copy = getServingCopy(parts, step.shard());
-              if (runningCount.get() == MAX_RUNNING_COUNT) {
-                throw DatabaseException.createUnavailable("Too many verifications are running.");
-              }
-              runningCount.incrementAndGet();
-              return new CopyVerification(parts, copy, step.cursor())
-                  .runStep(step.runId())
-                  .whenComplete((_, _) -> runningCount.decrementAndGet());
+            PeerComparison.READ_DIGESTS,
+            request -> {
+              ShardStore store = getServingCopy(parts, request.shard()).store();
+              return completedFuture(request.keys().stream().mapToLong(store::getDigest).toArray());
             });
     parts
         .rpc()
@@ -140,7 +160,59 @@ final class CopyVerification {
   }
 
   private CompletableFuture<VerifyResult> runStep(int runId) {
-    return (isCold ? verifyColdPages() : startAudits(runId).thenCompose(_ -> verifyPages()))
+    return finishStep(
+        isCold ? verifyColdPages() : startAudits(runId).thenCompose(_ -> verifyPages()));
+  }
+
+  /** A step that ends before {@code checksumPass} returns its own cursor. */
+  private CompletableFuture<VerifyResult> runQuickStep(
+      CompletableFuture<Set<ShardId>> checksumPass) {
+    if (isCold) {
+      return finishStep(verifyColdPages());
+    }
+    return CompletableFuture.anyOf(checksumPass, parts.loop().delay(MAX_STEP_NANOS))
+        .exceptionally(
+            _ -> {
+              throw createCopyError(
+                  "Node " + parts.rpc().getLocalNodeId() + " cannot read all of its log.");
+            })
+        .thenCompose(
+            _ -> {
+              if (!checksumPass.isDone()) {
+                return completedFuture(
+                    new VerifyResult(0, getTotalCount(), 0, List.of(), (long) firstOrdinal));
+              }
+              if (checksumPass.resultNow().contains(copy.getShard())) {
+                throw createDamageError();
+              }
+              return finishStep(comparePageDigests());
+            });
+  }
+
+  private CompletableFuture<Void> comparePageDigests() {
+    checkIntegrity();
+    int[] ordinals = startPage().filter(ordinal -> copy.getFlags(ordinal) != 0).toArray();
+    return peer.compareDigests(
+            Arrays.stream(ordinals).mapToObj(copy::getKey).toList(),
+            Arrays.stream(ordinals).mapToLong(copy::getDigest).toArray())
+        .thenComposeAsync(
+            _ -> isStepComplete() ? completedFuture(null) : comparePageDigests(), parts.loop());
+  }
+
+  /** Counts the keys of the next page, and returns its ordinals. */
+  private IntStream startPage() {
+    int pageOrdinal = nextOrdinal;
+    nextOrdinal = Math.min(endOrdinal, pageOrdinal + PAGE_KEY_COUNT);
+    checkedCount +=
+        (int)
+            IntStream.range(pageOrdinal, nextOrdinal)
+                .filter(ordinal -> copy.getFlags(ordinal) != 0)
+                .count();
+    return IntStream.range(pageOrdinal, nextOrdinal);
+  }
+
+  private CompletableFuture<VerifyResult> finishStep(CompletableFuture<Void> comparison) {
+    return comparison
         .thenCompose(_ -> peer.recheckMismatches())
         .thenCompose(_ -> peer.repairBodies())
         .thenApply(_ -> createResult());
@@ -191,16 +263,9 @@ final class CopyVerification {
   private CompletableFuture<Void> verifyPages() {
     checkIntegrity();
     int pageOrdinal = nextOrdinal;
-    nextOrdinal = Math.min(endOrdinal, pageOrdinal + PAGE_KEY_COUNT);
-    List<DocumentKey> keys =
-        IntStream.range(pageOrdinal, nextOrdinal).mapToObj(copy::getKey).toList();
+    List<DocumentKey> keys = startPage().mapToObj(copy::getKey).toList();
     long[] sequences =
         IntStream.range(pageOrdinal, nextOrdinal).mapToLong(copy::getUpdateSequence).toArray();
-    checkedCount +=
-        (int)
-            IntStream.range(pageOrdinal, nextOrdinal)
-                .filter(ordinal -> copy.getFlags(ordinal) != 0)
-                .count();
     long[] fingerprints = new long[keys.size()];
     CompletableFuture<Void> localRead =
         reader.readDocuments(
@@ -241,8 +306,16 @@ final class CopyVerification {
 
   private void checkIntegrity() {
     if (copy.getIntegrityId() != integrityId) {
-      throw createCopyError("The copy on node " + parts.rpc().getLocalNodeId() + " is damaged.");
+      throw createDamageError();
     }
+  }
+
+  private DatabaseException createDamageError() {
+    return createCopyError("The copy on node " + parts.rpc().getLocalNodeId() + " is damaged.");
+  }
+
+  private long getTotalCount() {
+    return copy.getOrdinalCount() + copy.estimateColdCount(0);
   }
 
   private VerifyResult createResult() {
@@ -258,7 +331,7 @@ final class CopyVerification {
 
     return new VerifyResult(
         checkedCount,
-        copy.getOrdinalCount() + copy.estimateColdCount(0),
+        getTotalCount(),
         peer.countChanging()
             + audits.values().stream().mapToLong(IndexAudit::getChangedCount).sum(),
         differences,

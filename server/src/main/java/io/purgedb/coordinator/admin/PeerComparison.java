@@ -1,5 +1,7 @@
 package io.purgedb.coordinator.admin;
 
+import java.util.stream.IntStream;
+import io.purgedb.storage.ShardStore;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.DatabaseException;
@@ -32,20 +34,10 @@ final class PeerComparison {
       boolean hasLocalChanged,
       boolean hasRemoteChanged) {}
 
-  static final Method<KeyList, long[]> READ_FINGERPRINTS =
-      new Method<KeyList, long[]>(
-              MethodId.READ_FINGERPRINTS,
-              new Codec<>(
-                  (buffer, request) -> {
-                    DocumentCodec.writeShard(buffer, request.shard());
-                    Encoding.writeList(buffer, request.keys(), DocumentCodec::writeKey);
-                  },
-                  buffer ->
-                      new KeyList(
-                          DocumentCodec.readShard(buffer),
-                          Encoding.readList(buffer, DocumentCodec::readKey))),
-              new Codec<>(Encoding::writeLongs, Encoding::readLongs))
-          .withRouting(WorkerRouting.toOwner(KeyList::shard));
+  static final Method<KeyList, long[]> READ_FINGERPRINTS = createMethod(MethodId.READ_FINGERPRINTS);
+
+  /** Returns each key's {@link ShardStore#getDigest(DocumentKey)}. Requires feature level 7. */
+  static final Method<KeyList, long[]> READ_DIGESTS = createMethod(MethodId.READ_DIGESTS);
 
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -69,11 +61,43 @@ final class PeerComparison {
     this.peerNodeId = peerNodeId;
   }
 
+  private static Method<KeyList, long[]> createMethod(MethodId id) {
+    return new Method<KeyList, long[]>(
+            id,
+            new Codec<>(
+                (buffer, request) -> {
+                  DocumentCodec.writeShard(buffer, request.shard());
+                  Encoding.writeList(buffer, request.keys(), DocumentCodec::writeKey);
+                },
+                buffer ->
+                    new KeyList(
+                        DocumentCodec.readShard(buffer),
+                        Encoding.readList(buffer, DocumentCodec::readKey))),
+            new Codec<>(Encoding::writeLongs, Encoding::readLongs))
+        .withRouting(WorkerRouting.toOwner(KeyList::shard));
+  }
+
+  /** As {@link #compareKeys}, but reads only the records whose digests differ on the peer. */
+  CompletableFuture<Void> compareDigests(List<DocumentKey> keys, long[] localDigests) {
+    return callPeer(READ_DIGESTS, keys)
+        .thenCompose(
+            remoteDigests -> {
+              List<DocumentKey> unequalKeys =
+                  IntStream.range(0, keys.size())
+                      .filter(index -> localDigests[index] != remoteDigests[index])
+                      .mapToObj(keys::get)
+                      .toList();
+              return unequalKeys.isEmpty()
+                  ? completedFuture(null)
+                  : compareKeys(unequalKeys, reader.readFingerprints(unequalKeys));
+            });
+  }
+
   /** Records the keys for which the peer's fingerprint is not that in {@code localFingerprints}. */
   CompletableFuture<Void> compareKeys(
       List<DocumentKey> keys, CompletableFuture<long[]> localFingerprints) {
     return localFingerprints.thenAcceptBoth(
-        readRemote(keys),
+        callPeer(READ_FINGERPRINTS, keys),
         (local, remote) -> {
           for (int index = 0; index < keys.size(); index++) {
             if (local[index] != remote[index]) {
@@ -142,7 +166,7 @@ final class PeerComparison {
         .delay((RECHECK_COUNT + 1 - remainingCount) * DELAY_INCREMENT_NANOS)
         .thenCompose(
             _ ->
-                readRemote(keys).thenAcceptBoth(reader.readFingerprints(keys), this::retainUnequal))
+                callPeer(READ_FINGERPRINTS, keys).thenAcceptBoth(reader.readFingerprints(keys), this::retainUnequal))
         .thenCompose(_ -> recheckMismatches(remainingCount - 1));
   }
 
@@ -163,8 +187,8 @@ final class PeerComparison {
     mismatches = remaining;
   }
 
-  private CompletableFuture<long[]> readRemote(List<DocumentKey> keys) {
+  private CompletableFuture<long[]> callPeer(Method<KeyList, long[]> method, List<DocumentKey> keys) {
     return CopyVerification.callUnlessDown(
-        parts.rpc(), peerNodeId, READ_FINGERPRINTS, new KeyList(shard, keys), CALL_TIMEOUT_NANOS);
+        parts.rpc(), peerNodeId, method, new KeyList(shard, keys), CALL_TIMEOUT_NANOS);
   }
 }

@@ -193,12 +193,13 @@ public final class AdminRoutes {
 
   private CompletableFuture<VerifyResult> verifyCopy(Request request, DatabaseInfo database) {
     Parameters parameters = request.getParameters();
-    return service.verifyCopy(
-        database,
-        getInteger(parameters, "shard", database.getShardCount() - 1),
-        getInteger(parameters, "node", Integer.MAX_VALUE),
-        parameters.getLong("cursor", 0, 0, Long.MAX_VALUE),
-        parameters.getInt("run", 0, 0, Integer.MAX_VALUE));
+    int shardIndex = getInteger(parameters, "shard", database.getShardCount() - 1);
+    int nodeId = getInteger(parameters, "node", Integer.MAX_VALUE);
+    long cursor = parameters.getLong("cursor", 0, 0, Long.MAX_VALUE);
+    int runId = parameters.getInt("run", 0, 0, Integer.MAX_VALUE);
+    return parameters.getBoolean("quick", false)
+        ? service.verifyCopyDigests(database, shardIndex, nodeId, cursor, runId)
+        : service.verifyCopy(database, shardIndex, nodeId, cursor, runId);
   }
 
   private static CheckpointFilter parseFilter(Parameters parameters) {

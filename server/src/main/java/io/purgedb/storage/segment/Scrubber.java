@@ -45,7 +45,10 @@ final class Scrubber {
   private static final String PROGRESS_ATTRIBUTE = "scrub_progress";
   private static final int STEPS_PER_SAVE = 64;
   private static final int STEP_BYTES = 128 << 10;
-  private static final int STRIPPED_STEP_BYTES = 4 * STEP_BYTES;
+  private static final int STRIPPED_STEP_FACTOR = 4;
+
+  /** The step of a pass that an operator waits for. Compaction reuses no file during a step. */
+  private static final int REQUESTED_STEP_BYTES = 2 << 20;
 
   private final SegmentStore store;
   private final LogSegmentFiles files;
@@ -71,6 +74,38 @@ final class Scrubber {
   /** Returns the failed reads of the running pass or of the last one, whichever had more. */
   int getReadErrorCount() {
     return Math.max(readErrorCount, previousPassErrorCount);
+  }
+
+  /** See {@link io.purgedb.storage.Store#verifyLogChecksums}. */
+  CompletableFuture<Void> verifyWholeLog() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    verifyLogFrom(files.getStartPosition(), store.log.getSyncedPosition(), result);
+    return result;
+  }
+
+  /** Compaction has verified the live records that it moved from before the start of the log. */
+  private void verifyLogFrom(long position, long limitPosition, CompletableFuture<Void> result) {
+    long fromPosition = Math.max(position, files.getStartPosition());
+    if (fromPosition >= limitPosition) {
+      result.complete(null);
+      return;
+    }
+    store.log.haltOnFailure(
+        files
+            .call(view -> scanLog(view, fromPosition, limitPosition, REQUESTED_STEP_BYTES))
+            .handle(
+                (scan, failure) -> {
+                  if (failure == null) {
+                    reportInvalidRecords(scan);
+                    verifyLogFrom(scan.endPosition(), limitPosition, result);
+                  } else {
+                    if (!store.isClosing()) {
+                      logReadFailure(failure);
+                    }
+                    result.completeExceptionally(UnreadableRecords.createFailure());
+                  }
+                  return null;
+                }));
   }
 
   private void startPass() {
@@ -138,17 +173,20 @@ final class Scrubber {
     long limitPosition = passEndPosition;
     return store.log.haltOnFailure(
         files
-            .call(view -> scanLog(view, fromPosition, limitPosition))
+            .call(view -> scanLog(view, fromPosition, limitPosition, STEP_BYTES))
             .exceptionally(
                 failure -> {
                   logReadFailure(failure);
                   return new ScanResult(limitPosition, List.of());
                 })
-            .thenAccept(this::reportInvalidRecords));
+            .thenAccept(
+                result -> {
+                  logPosition = result.endPosition();
+                  reportInvalidRecords(result);
+                }));
   }
 
   private void reportInvalidRecords(ScanResult result) {
-    logPosition = result.endPosition();
     for (LogRecord record : result.invalidRecords()) {
       // Compaction may have retired and wiped the range during the scan.
       if (!store.isClosing() && record.position() >= files.getStartPosition()) {
@@ -158,12 +196,12 @@ final class Scrubber {
   }
 
   /** Blocks. The invalid records include the erased ones. */
-  private static ScanResult scanLog(SegmentView view, long fromPosition, long limitPosition)
+  private static ScanResult scanLog(SegmentView view, long fromPosition, long limitPosition, int storedBytes)
       throws IOException {
-    LogScanner scanner = new LogScanner(view, limitPosition, STEP_BYTES / 4);
+    LogScanner scanner = new LogScanner(view, limitPosition, storedBytes / 4);
     List<LogRecord> invalidRecords = new ArrayList<>();
     long position = fromPosition;
-    int stepBytes = view.isStripped(fromPosition) ? STRIPPED_STEP_BYTES : STEP_BYTES;
+    int stepBytes = storedBytes * (view.isStripped(fromPosition) ? STRIPPED_STEP_FACTOR : 1);
     while (position < Math.min(limitPosition, fromPosition + stepBytes)) {
       LogRecord record = scanner.readRecord(position);
       if (!record.isIntact()) {

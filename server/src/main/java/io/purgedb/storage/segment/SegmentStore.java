@@ -289,6 +289,11 @@ public final class SegmentStore implements Store {
   }
 
   @Override
+  public CompletableFuture<Void> verifyLogChecksums() {
+    return maintenance.scrubber.verifyWholeLog();
+  }
+
+  @Override
   public int getScrubReadErrorCount() {
     return maintenance.scrubber.getReadErrorCount() + badBlocks.getBlockCount();
   }

@@ -1,5 +1,7 @@
 package io.purgedb.coordinator.admin;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.purgedb.cluster.FeatureLevelCommands;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,6 +40,7 @@ class VerificationTest {
   private final List<String> ids = QueryCluster.createIds("p", 300);
 
   private int runId;
+  private boolean isQuick;
 
   @BeforeEach
   void writeDocuments() {
@@ -49,8 +52,10 @@ class VerificationTest {
     cluster.scheduler.runFor(Duration.ofSeconds(2));
   }
 
-  @Test
-  void checksEveryRecordOfIdenticalCopies() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksEveryRecordOfIdenticalCopies(boolean usesDigests) {
+    isQuick = usesDigests;
     List<VerifyResult> results = verifyAllCopies();
     assertThat(results.stream().mapToLong(VerifyResult::checkedCount).sum()).isEqualTo(3 * 301);
     assertThat(results).allMatch(each -> each.differences().isEmpty() && each.changingCount() == 0);
@@ -82,8 +87,10 @@ class VerificationTest {
         .isEqualTo("{\"note\":\"fever\"}");
   }
 
-  @Test
-  void findsAPurgeAndADocumentThatOneCopyMissed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsAPurgeAndADocumentThatOneCopyMissed(boolean usesDigests) {
+    isQuick = usesDigests;
     cluster.network.isolate(2);
     cluster.purge(List.of(ids.get(0)));
     cluster.write("late", "{}");
@@ -111,8 +118,10 @@ class VerificationTest {
         .allMatch(each -> each.differences().isEmpty());
   }
 
-  @Test
-  void findsNoDifferenceUnderConcurrentWritesAndPurges() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsNoDifferenceUnderConcurrentWritesAndPurges(boolean usesDigests) {
+    isQuick = usesDigests;
     for (int round = 0; round < 20; round++) {
       List<CompletableFuture<VerifyResult>> steps = startAllCopies();
       cluster.write(ids.subList(100, 200), "{\"note\":\"round" + round + "\"}");
@@ -200,6 +209,58 @@ class VerificationTest {
   }
 
   @Test
+  void quickRunReportsACopyThatItsSharedPassFoundDamagedEvenAfterTheRepair() {
+    String id = ids.get(100);
+    cluster.write(id, "{\"note\":\"qzdamaged\"}");
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+    SimulatedFileSystem fileSystem = cluster.getFileSystem(1);
+    for (Path file : fileSystem.findFilesContaining("qzdamaged")) {
+      if (file.toString().contains("/store/")) {
+        String content = new String(fileSystem.readAllBytes(file), StandardCharsets.ISO_8859_1);
+        fileSystem.flipBit(file, content.lastIndexOf("qzdamaged"));
+      }
+    }
+    DatabaseInfo database = cluster.getDatabase();
+    int shard = getShard(id).index();
+    int otherShardOfWorker = (shard + 2) % SHARD_COUNT;
+    cluster.await(admin.verifyCopyDigests(database, otherShardOfWorker, 1, 0, 100));
+    cluster.scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.awaitFailure(admin.verifyCopyDigests(database, shard, 1, 0, 100)).getReason())
+        .isEqualTo("The copy on node 1 is damaged.");
+    isQuick = true;
+    assertThat(findDifferences()).isEmpty();
+  }
+
+  @Test
+  void quickStepReturnsItsOwnCursorWhileTheLogIsBeingRead() {
+    DatabaseInfo database = cluster.getDatabase();
+    List<Runnable> heldTasks = new ArrayList<>();
+    cluster.getProcess(1).setOffloadInterceptor((_, task) -> heldTasks.add(task));
+    VerifyResult result = cluster.await(admin.verifyCopyDigests(database, 0, 1, 0, 1));
+    assertThat(result.checkedCount()).isZero();
+    assertThat(result.nextCursor()).isZero();
+
+    cluster.getProcess(1).setOffloadInterceptor((_, task) -> cluster.scheduler.schedule(0, task));
+    heldTasks.forEach(task -> cluster.scheduler.schedule(0, task));
+    result = cluster.await(admin.verifyCopyDigests(database, 0, 1, 0, 1));
+    assertThat(result.checkedCount()).isPositive();
+    assertThat(result.nextCursor()).isNull();
+  }
+
+  @Test
+  void quickStepNeedsARunIdAndFeatureLevel7() {
+    DatabaseInfo database = cluster.getDatabase();
+    assertThatThrownBy(() -> admin.verifyCopyDigests(database, 0, 0, 0, 0))
+        .hasMessageContaining("`run`");
+    cluster.metadata.submit(
+        FeatureLevelCommands.createLevelChange(cluster.metadata.getCurrent(), 6));
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    assertThatThrownBy(() -> admin.verifyCopyDigests(database, 0, 0, 0, 1))
+        .hasMessageContaining("feature level 7");
+  }
+
+  @Test
   void failsWhileTheNextCopyIsUnreachable() {
     List<Integer> nodeIds = cluster.getDatabase().placement().getFirst();
     cluster.network.isolate(nodeIds.get((nodeIds.indexOf(0) + 1) % 3));
@@ -240,7 +301,7 @@ class VerificationTest {
     runId++;
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       for (int nodeId = 0; nodeId < 3; nodeId++) {
-        steps.add(admin.verifyCopy(cluster.getDatabase(), shard, nodeId, 0, runId));
+        steps.add(isQuick ? admin.verifyCopyDigests(cluster.getDatabase(), shard, nodeId, 0, runId) : admin.verifyCopy(cluster.getDatabase(), shard, nodeId, 0, runId));
       }
     }
     return steps;

@@ -53,7 +53,7 @@ public final class QueryCluster {
 
   public final Scheduler scheduler = new Scheduler(1);
   public final SimulatedNetwork network = new SimulatedNetwork(scheduler);
-  final InMemoryMetadataService metadata;
+  public final InMemoryMetadataService metadata;
   public final Map<String, Revision> revisions = new HashMap<>();
   private final Map<Integer, Node> nodes = new HashMap<>();
   private final Worker.Config config;
@@ -103,6 +103,10 @@ public final class QueryCluster {
         new QueryService(
             workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);
     nodes.put(nodeId, new Node(process, fileSystem, documents, queries, workers));
+  }
+
+  public SimulatedProcess getProcess(int nodeId) {
+    return getNode(nodeId).process();
   }
 
   /** Crashes the process of a node, and starts it again on the same files. */
