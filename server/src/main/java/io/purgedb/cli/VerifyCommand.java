@@ -87,7 +87,10 @@ final class VerifyCommand implements Callable<Integer> {
         (System.nanoTime() - startNanos) / 1e9,
         changingCount.get());
     if (differenceCount.get() == 0 && unverifiedCount.get() == 0) {
-      System.out.println(isQuick ? "All logs are intact, and all copies have equal digests. No index was checked." : "All copies and indexes are identical.");
+      System.out.println(
+          isQuick
+              ? "All logs are intact, and all copies have equal digests. No index was checked."
+              : "All copies and indexes are identical.");
       return 0;
     }
     System.out.printf(

@@ -1,6 +1,5 @@
 package io.purgedb.coordinator.admin;
 
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.cluster.AcceptedLosses;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
@@ -11,6 +10,7 @@ import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.PendingLosses;
 import io.purgedb.cluster.ServerUuid;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Routing;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
@@ -444,7 +444,11 @@ public final class AdminService {
 
   private CompletableFuture<VerifyResult> runVerifyStep(
       Method<CopyVerification.Step, VerifyResult> method,
-      DatabaseInfo database, int shardIndex, int nodeId, long cursor, int runId) {
+      DatabaseInfo database,
+      int shardIndex,
+      int nodeId,
+      long cursor,
+      int runId) {
     if (!database.placement().get(shardIndex).contains(nodeId)) {
       throw DatabaseException.createNotFound(
           "Node %d has no copy of shard %d.".formatted(nodeId, shardIndex));

@@ -1,7 +1,5 @@
 package io.purgedb.coordinator.admin;
 
-import java.util.Set;
-import java.util.Arrays;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.admin.VerifyResult.Difference;
@@ -23,8 +21,10 @@ import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -1,7 +1,5 @@
 package io.purgedb.coordinator.admin;
 
-import java.util.stream.IntStream;
-import io.purgedb.storage.ShardStore;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.DatabaseException;
@@ -9,6 +7,7 @@ import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
+import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.MethodId;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Compares the records of a local copy with those of one peer. A mismatch may be a change in
@@ -166,7 +166,8 @@ final class PeerComparison {
         .delay((RECHECK_COUNT + 1 - remainingCount) * DELAY_INCREMENT_NANOS)
         .thenCompose(
             _ ->
-                callPeer(READ_FINGERPRINTS, keys).thenAcceptBoth(reader.readFingerprints(keys), this::retainUnequal))
+                callPeer(READ_FINGERPRINTS, keys)
+                    .thenAcceptBoth(reader.readFingerprints(keys), this::retainUnequal))
         .thenCompose(_ -> recheckMismatches(remainingCount - 1));
   }
 
@@ -187,7 +188,8 @@ final class PeerComparison {
     mismatches = remaining;
   }
 
-  private CompletableFuture<long[]> callPeer(Method<KeyList, long[]> method, List<DocumentKey> keys) {
+  private CompletableFuture<long[]> callPeer(
+      Method<KeyList, long[]> method, List<DocumentKey> keys) {
     return CopyVerification.callUnlessDown(
         parts.rpc(), peerNodeId, method, new KeyList(shard, keys), CALL_TIMEOUT_NANOS);
   }

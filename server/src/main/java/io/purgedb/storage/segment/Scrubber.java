@@ -196,8 +196,8 @@ final class Scrubber {
   }
 
   /** Blocks. The invalid records include the erased ones. */
-  private static ScanResult scanLog(SegmentView view, long fromPosition, long limitPosition, int storedBytes)
-      throws IOException {
+  private static ScanResult scanLog(
+      SegmentView view, long fromPosition, long limitPosition, int storedBytes) throws IOException {
     LogScanner scanner = new LogScanner(view, limitPosition, storedBytes / 4);
     List<LogRecord> invalidRecords = new ArrayList<>();
     long position = fromPosition;

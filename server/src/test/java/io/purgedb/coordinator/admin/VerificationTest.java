@@ -1,12 +1,12 @@
 package io.purgedb.coordinator.admin;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.purgedb.cluster.FeatureLevelCommands;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.FeatureLevelCommands;
 import io.purgedb.coordinator.admin.VerifyResult.Difference;
 import io.purgedb.coordinator.admin.VerifyResult.Kind;
 import io.purgedb.coordinator.query.QueryCluster;
@@ -226,7 +226,8 @@ class VerificationTest {
     cluster.await(admin.verifyCopyDigests(database, otherShardOfWorker, 1, 0, 100));
     cluster.scheduler.runFor(Duration.ofSeconds(30));
 
-    assertThat(cluster.awaitFailure(admin.verifyCopyDigests(database, shard, 1, 0, 100)).getReason())
+    assertThat(
+            cluster.awaitFailure(admin.verifyCopyDigests(database, shard, 1, 0, 100)).getReason())
         .isEqualTo("The copy on node 1 is damaged.");
     isQuick = true;
     assertThat(findDifferences()).isEmpty();
@@ -301,7 +302,10 @@ class VerificationTest {
     runId++;
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       for (int nodeId = 0; nodeId < 3; nodeId++) {
-        steps.add(isQuick ? admin.verifyCopyDigests(cluster.getDatabase(), shard, nodeId, 0, runId) : admin.verifyCopy(cluster.getDatabase(), shard, nodeId, 0, runId));
+        steps.add(
+            isQuick
+                ? admin.verifyCopyDigests(cluster.getDatabase(), shard, nodeId, 0, runId)
+                : admin.verifyCopy(cluster.getDatabase(), shard, nodeId, 0, runId));
       }
     }
     return steps;
