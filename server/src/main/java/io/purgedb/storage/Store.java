@@ -121,6 +121,7 @@ public interface Store {
 
   /** Returns the size of the log that may hold plaintext. It is 0 only if no file holds any. */
   long getPlaintextLogBytes();
+
   /**
    * Reads the synced log sequentially, and handles damage as a load would. A failed read fails the
    * future with status 503.

@@ -216,7 +216,7 @@ class VerificationTest {
     SimulatedFileSystem fileSystem = cluster.getFileSystem(1);
     for (Path file : fileSystem.findFilesContaining("qzdamaged")) {
       if (file.toString().contains("/store/")) {
-        String content = new String(fileSystem.readAllBytes(file), StandardCharsets.ISO_8859_1);
+        String content = fileSystem.readPlaintext(file);
         fileSystem.flipBit(file, content.lastIndexOf("qzdamaged"));
       }
     }

@@ -1,6 +1,5 @@
 package io.purgedb.simulator.scenario;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -153,7 +152,7 @@ class ChunkSyncTest extends AttachmentTestBase {
     cluster.network.setFilter(RuleSyncFixture.rejectCalls(ChunkProtocol.READ, second, null));
     for (Path path : second.disk.listAllFiles()) {
       CHUNK_TEXT
-          .matcher(new String(second.disk.readAllBytes(path), ISO_8859_1))
+          .matcher(second.disk.readPlaintext(path))
           .results()
           .forEach(match -> second.disk.flipBit(path, match.start()));
     }

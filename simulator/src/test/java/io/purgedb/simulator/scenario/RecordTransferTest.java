@@ -234,8 +234,7 @@ class RecordTransferTest {
     first.start();
     fixture.scheduler.runUntil(network::hasHeldMessages);
     for (Path path : third.disk.findFilesContaining(MATCH_TEXT)) {
-      third.disk.flipBit(
-          path, new String(third.disk.readAllBytes(path), ISO_8859_1).lastIndexOf(MATCH_TEXT));
+      third.disk.flipBit(path, third.disk.readPlaintext(path).lastIndexOf(MATCH_TEXT));
     }
     third.call(() -> getStore(third).load(getKey(), true));
     fixture.runForSeconds(2);
