@@ -227,6 +227,16 @@ public final class DocumentSet {
     return narrowed.build();
   }
 
+  /** Returns the members in a part of the range, as a bitmap of that part. */
+  public DocumentSet selectRange(int startNumber, int endNumber) {
+    int firstWord = (startNumber - getBase()) >>> 6;
+    long[] selected =
+        Arrays.copyOfRange(toBitmap(), firstWord, Bitmaps.getWordCount(endNumber - getBase()));
+    selected[0] &= -1L << startNumber;
+    selected[selected.length - 1] &= -1L >>> -endNumber;
+    return createBitmap(startNumber, endNumber, selected);
+  }
+
   /** Returns an empty builder with the range of this set. */
   public Builder createBuilder() {
     return new Builder(start, end);

@@ -31,6 +31,15 @@ public final class LengthCodes {
     return LENGTHS[code & 0xFF];
   }
 
+  /** Sums the lengths of the first {@code count} of the document {@code numbers}. */
+  public static long sumLengths(byte[] codes, int[] numbers, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += decodeLength(codes[numbers[index]]);
+    }
+    return sum;
+  }
+
   /** Returns the number of bits of each stored position of a document. */
   public static int getPositionWidth(byte code) {
     return POSITION_WIDTHS[code & 0xFF];

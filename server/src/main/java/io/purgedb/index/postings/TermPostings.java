@@ -36,6 +36,11 @@ public interface TermPostings {
     return intersection.finishSet();
   }
 
+  /** As {@link #intersectWith}, as a bitmap whose range ends at or near its outer members. */
+  default DocumentSet intersectInRange(DocumentSet documents) throws IOException {
+    return intersectWith(documents).narrowRange();
+  }
+
   PostingCursor openCursor() throws IOException;
 
   /** Returns whether {@link #findPair} applies to {@code next}, a word of the same field. */

@@ -9,6 +9,7 @@ import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.postings.LengthCodes;
 import io.purgedb.index.postings.ShortDocuments;
+import io.purgedb.index.postings.TermPostings;
 import io.purgedb.index.postings.ValueCursor;
 import io.purgedb.index.segment.SegmentReader;
 import io.purgedb.model.Partition;
@@ -42,6 +43,8 @@ final class PartMatches {
       return certain.contains(number) || (possible.contains(number) && verifier.test(number));
     }
   }
+
+  private static final int LENGTH_WINDOW = 256;
 
   /** Only the event loop may use it. */
   final IndexPart part;
@@ -98,14 +101,14 @@ final class PartMatches {
 
   private DocumentSet findPartition(Partition partition, SearchScope shardScope)
       throws IOException {
+    List<TermPostings> lists = new ArrayList<>(1);
+    reader.visitTerms(PartitionTerms.createQuery(partition), (_, postings) -> lists.add(postings));
     DocumentSet documents =
-        ClauseMatches.findMatches(
-                List.of(PartitionTerms.createQuery(partition)), reader, shardScope)
-            .documents
-            .narrowRange();
+        lists.isEmpty() ? DocumentSet.EMPTY : lists.getFirst().intersectInRange(shardScope.getDocuments());
     partitionCount = documents.getSize();
-    documents.visitMembers(
-        number -> partitionLength += LengthCodes.decodeLength(lengthCodes[number]));
+    documents.visitWindows(
+        LENGTH_WINDOW,
+        (numbers, count) -> partitionLength += LengthCodes.sumLengths(lengthCodes, numbers, count));
     return documents;
   }
 

@@ -157,6 +157,20 @@ final class StoredPostings implements TermPostings {
     }
   }
 
+  /** The list of a partition has consecutive numbers, unless its hash equals that of another. */
+  @Override
+  public DocumentSet intersectInRange(DocumentSet documents) throws IOException {
+    PageTable pages = readTable();
+    if (pages != null) {
+      int endNumber = pages.getLastNumber(entry.pageCount - 1) + 1;
+      int startNumber = openCursor().advanceTo(0);
+      if (endNumber - startNumber == entry.summary.postingCount) {
+        return documents.selectRange(startNumber, endNumber);
+      }
+    }
+    return TermPostings.super.intersectInRange(documents);
+  }
+
   private StoredBitmap openBitmap(int endNumber, int minReadBytes) {
     RegionWindow window = new RegionWindow(segment, reader, minReadBytes);
     window.bytes = RegionWindow.getThreadBuffer();
