@@ -117,10 +117,13 @@ final class CandidateBatch {
     int keptCount = 0;
     for (int index = 0; index < count; index++) {
       double bound = (scores[index] + remainingScore) * margin;
-      if (bound >= minScore
-          && (bound > minScore || part.keyPrefixes[numbers[index]] <= maxPrefix)) {
-        numbers[keptCount] = numbers[index];
-        scores[keptCount++] = scores[index];
+      int number = numbers[index];
+      numbers[keptCount] = number;
+      scores[keptCount] = scores[index];
+      // A branch on the order would often be mispredicted, but equality is rare.
+      keptCount += (int) (Double.doubleToRawLongBits(minScore - bound) >>> 63);
+      if (bound == minScore && part.keyPrefixes[number] <= maxPrefix) {
+        keptCount++;
       }
     }
     return keptCount;

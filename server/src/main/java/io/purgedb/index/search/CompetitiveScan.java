@@ -6,6 +6,7 @@ import io.purgedb.index.postings.PageBounds;
 import io.purgedb.index.postings.PostingCursor;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -201,15 +202,14 @@ final class CompetitiveScan {
     }
     int[] numbers = batch.numbers;
     double[] scores = batch.scores;
+    double minSum =
+        batch.getMinScore() * (1 - SHARE_MARGIN) - part.lists.getRemainingScore(listCount);
     for (ScoredList list : part.lists.lists.subList(0, listCount)) {
       for (int next = start; next < end; ) {
         int count = batch.readPostings(list, next, end);
         next = count == numbers.length ? numbers[count - 1] + 1 : end;
         batch.scorePostings(part, list, count, 0);
-        for (int index = 0; index < count; index++) {
-          windowScores[numbers[index] - start] += scores[index];
-          Bitmaps.setBit(windowBits, numbers[index] - start);
-        }
+        addToWindow(count, start, minSum);
       }
     }
     int count = 0;
@@ -222,11 +222,26 @@ final class CompetitiveScan {
         int offset = (wordIndex << 6) + Long.numberOfTrailingZeros(word);
         numbers[count] = start + offset;
         scores[count++] = windowScores[offset];
-        windowScores[offset] = 0;
       }
       windowBits[wordIndex] = 0;
     }
+    Arrays.fill(windowScores, 0, Math.max(0, end - start), 0);
     batch.visitCompetitive(part, count, listCount, -1);
     return end;
+  }
+
+  /** Adds the scores of the batch, and marks the documents whose sum exceeds {@code minSum}. */
+  private void addToWindow(int count, int start, double minSum) {
+    int[] numbers = batch.numbers;
+    double[] scores = batch.scores;
+    double[] sums = windowScores;
+    long[] bits = windowBits;
+    for (int index = 0; index < count; index++) {
+      int offset = numbers[index] - start;
+      double sum = sums[offset] + scores[index];
+      sums[offset] = sum;
+      // A branch would often be mispredicted.
+      bits[offset >>> 6] |= Double.doubleToRawLongBits(minSum - sum) >>> 63 << offset;
+    }
   }
 }

@@ -104,7 +104,9 @@ final class PartMatches {
     List<TermPostings> lists = new ArrayList<>(1);
     reader.visitTerms(PartitionTerms.createQuery(partition), (_, postings) -> lists.add(postings));
     DocumentSet documents =
-        lists.isEmpty() ? DocumentSet.EMPTY : lists.getFirst().intersectInRange(shardScope.getDocuments());
+        lists.isEmpty()
+            ? DocumentSet.EMPTY
+            : lists.getFirst().intersectInRange(shardScope.getDocuments());
     partitionCount = documents.getSize();
     documents.visitWindows(
         LENGTH_WINDOW,

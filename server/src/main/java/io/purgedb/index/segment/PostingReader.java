@@ -230,9 +230,21 @@ final class PostingReader implements PostingCursor {
     int[] target = reserveNumbers();
     for (int wordIndex = 0, position = 0; position < count; wordIndex++) {
       int base = bitmapStart + (wordIndex << 6);
-      for (long word = words[wordIndex]; word != 0; word &= word - 1) {
-        target[position++] = base + Long.numberOfTrailingZeros(word);
-      }
+      long word = words[wordIndex];
+      int endPosition = position + Long.bitCount(word);
+      // Four numbers at a time make the number of iterations predictable.
+      do {
+        target[position] = base + Long.numberOfTrailingZeros(word);
+        word &= word - 1;
+        target[position + 1] = base + Long.numberOfTrailingZeros(word);
+        word &= word - 1;
+        target[position + 2] = base + Long.numberOfTrailingZeros(word);
+        word &= word - 1;
+        target[position + 3] = base + Long.numberOfTrailingZeros(word);
+        word &= word - 1;
+        position += 4;
+      } while (word != 0);
+      position = endPosition;
     }
     isDecoded = true;
   }
