@@ -22,6 +22,8 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Orders as jobs, with a decision chosen by Paxos](orders-as-jobs.md)
 - [Requests that overlap a purge take effect in either order](overlapping-requests.md)
 - [Purges on devices](purges-on-devices.md)
+- [Receipts name the holders that they do not cover](receipt-holders.md)
+- [Sharing `max_pinned_size`](pinned-bytes.md)
 - [Proof of an erasure](receipt-proof.md)
 - [The purge registry on disk](registry-files.md)
 - [Testing a leaf against any number of rules](rule-index.md)
@@ -150,6 +152,7 @@ Each entry records one design decision or measurement: the problem, the options 
 
 - [The first working version](baseline.md)
 - [Compatibility and the release archive of 0.5.0](compatibility-0.5.0.md)
+- [Dropping feature level 5, and the upgrade from 0.6.0](feature-level-7.md)
 - [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
 - [Release check of 0.6.0](release-check-0.6.0.md)
 - [Do the bugs of 0.3.0 and 0.4.0 stay fixed?](earlier-bugs-0.6.0.md)

@@ -11,10 +11,11 @@
 The first fix covered only a replacement. A second independent test showed that a failed `repository backup` then registered the time of the manifest again, as `repository restore --replace` did.
 Those commands now register the earlier of the two times, and a restore after a deletion compares its files with the retained registry.
 
-**What remains,** as a third test showed on processes. The time comes from the file again after a restore into a new cluster, or after a deletion and the restore of a file from before the lowering.
-It is too late only if another cluster has run the order. Taking the lesser of two times would lower it after every ordinary restore of an old file, and was not tried.
-The expected failure is `RestoredReceiptTest.expectedFailureLoweredRepositoryTimeOutlastsADeletionAndTheRestoreOfAnEarlierFile`.
+A third test showed that the time came from a file again after a restore into a new cluster, or after a deletion and the restore of a file from before the lowering. Both took the greatest time of their sources.
 
-**Tests.** `RestoredReceiptTest.repositoryTimePrecedesOnlyAnOrderThatTheFileAdds` and `RepositoryDecisionTest.unresolvedBackupKeepsTheTimeThatARestoreHasLowered`.
+**The general rule** is that a time describes only the orders of the source that lists it. Since 0.7.0 a restore takes each time from one source (the replaced or deleted database, else the newest file), and lowers it before each order that only another source has (`AuditedOrders`).
+Storing a digest of the applied orders in each manifest was considered and not built: the sources already hold those orders, and a digest cannot say how far to lower the time.
 
-**Cost.** With a repository, the last pass of a restore reads the receipts of both databases. The times stay lowered if the restore then fails.
+**Tests.** `RestoredReceiptTest.loweredRepositoryTimeOutlastsADeletionAndTheRestoreOfAnEarlierFile`, `RestoreContentTest.repositoryTimePrecedesOnlyAnOrderThatTheRegistryFileLacks`, `RestoredReceiptTest.repositoryTimePrecedesOnlyAnOrderThatTheFileAdds` and `RepositoryDecisionTest.unresolvedBackupKeepsTheTimeThatARestoreHasLowered`.
+
+**Cost.** With a repository, the last pass of a restore reads the receipts of both databases, and a restore from two files reads each once more. The times stay lowered if the restore then fails.
