@@ -21,6 +21,7 @@ public record ClusterSettings(
     QueryRouting queryRouting,
     ReadMode readMode,
     ConnectionMode connectionMode,
+    SearchBatching searchBatching,
     int placementWidth) {
   /** Whether a slow or restarted node reduces its weight and closes connections. */
   public enum Steering {
@@ -52,6 +53,17 @@ public record ClusterSettings(
     PER_WORKER
   }
 
+  /**
+   * Whether a worker starts overlapping global searches together. That saves up to a fifth of their
+   * fixed cost, but delays each by up to 8 ms, which slows a few clients that wait for their
+   * answers. So it is off; turn it on if hundreds of searches a second keep the nodes busy. See
+   * journal/search-batches.md.
+   */
+  public enum SearchBatching {
+    OFF,
+    ON
+  }
+
   /** {@code values} are enum constants or integers. */
   private record Setting<T>(String name, T defaultValue, List<T> values) {
     static <T extends Enum<T>> Setting<T> createForEnum(String name, T defaultValue) {
@@ -81,10 +93,13 @@ public record ClusterSettings(
       Setting.createForEnum("read_mode", ReadMode.FORWARD);
   private static final Setting<ConnectionMode> CONNECTION_MODE =
       Setting.createForEnum("connection_mode", ConnectionMode.SHARED);
+  private static final Setting<SearchBatching> SEARCH_BATCHING =
+      Setting.createForEnum("search_batching", SearchBatching.OFF);
   private static final Setting<Integer> PLACEMENT_WIDTH =
       new Setting<>("placement_width", Placement.MIN_WIDTH, List.of(Placement.MIN_WIDTH, 4, 8));
   private static final List<Setting<?>> SETTINGS =
-      List.of(STEERING, QUERY_ROUTING, READ_MODE, CONNECTION_MODE, PLACEMENT_WIDTH);
+      List.of(
+          STEERING, QUERY_ROUTING, READ_MODE, CONNECTION_MODE, SEARCH_BATCHING, PLACEMENT_WIDTH);
 
   public static ClusterSettings read(ClusterMetadata metadata) {
     return new ClusterSettings(
@@ -92,6 +107,7 @@ public record ClusterSettings(
         QUERY_ROUTING.readValue(metadata),
         READ_MODE.readValue(metadata),
         CONNECTION_MODE.readValue(metadata),
+        SEARCH_BATCHING.readValue(metadata),
         PLACEMENT_WIDTH.readValue(metadata));
   }
 

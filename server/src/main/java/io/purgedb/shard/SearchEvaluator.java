@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Searches a text index, and loads the hits that will probably be on the merged page. */
 public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Page>> {
+  private record IndexAnalyzer(IndexDefinition index, TextAnalyzer analyzer) {}
+
   /** A result loads its expected share of the hits, and this many standard deviations more. */
   private static final double LOAD_MARGIN = 3;
 
@@ -41,6 +43,9 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
   private final IndexManager indexes;
   private final Function<ShardId, @Nullable ShardCopy> findCopy;
 
+  /** Consecutive searches usually name the same index. */
+  private @Nullable IndexAnalyzer lastAnalyzer;
+
   public SearchEvaluator(IndexManager indexes, Function<ShardId, @Nullable ShardCopy> findCopy) {
     this.findCopy = findCopy;
     this.indexes = indexes;
@@ -50,7 +55,7 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
   public CompletableFuture<List<Page>> evaluate(Evaluation evaluation, Parameters parameters) {
     for (IndexDefinition index : evaluation.getDatabase().indexes()) {
       if (index.id() == parameters.request().indexId()) {
-        Search search = new Search(evaluation, new TextAnalyzer(index), parameters);
+        Search search = new Search(evaluation, getAnalyzer(index), parameters);
         List<ShardStore> copies = new ArrayList<>(evaluation.getCopies());
         copies.removeIf(copy -> defersSearches(copy, index.id()));
         return copies.isEmpty()
@@ -62,6 +67,15 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
       }
     }
     throw DatabaseException.createUnavailable("This node does not know the index.");
+  }
+
+  private TextAnalyzer getAnalyzer(IndexDefinition index) {
+    IndexAnalyzer last = lastAnalyzer;
+    if (last == null || !last.index.equals(index)) {
+      last = new IndexAnalyzer(index, new TextAnalyzer(index));
+      lastAnalyzer = last;
+    }
+    return last.analyzer;
   }
 
   private boolean defersSearches(ShardStore store, long indexId) {
@@ -77,6 +91,11 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
   @Override
   public boolean requiresSavedState(Parameters parameters) {
     return true;
+  }
+
+  @Override
+  public boolean isBatched(Parameters parameters) {
+    return !parameters.isLaterRound() && parameters.request().partition() == null;
   }
 
   private static final class Search {

@@ -31,4 +31,9 @@ public interface ShardEvaluator<Q, R> {
   default boolean readsKey(Q parameters, DocumentKey key) {
     return true;
   }
+
+  /** Returns whether a request may wait in a {@link QueryBatcher}. */
+  default boolean isBatched(Q parameters) {
+    return false;
+  }
 }

@@ -1,5 +1,7 @@
 package io.purgedb.shard;
 
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.ClusterSettings;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.model.DocumentKey;
@@ -49,6 +51,7 @@ public final class ShardResponder {
   private record WorkerResult<R>(@Nullable Answer<R> answer, @Nullable BitSet deferredShards) {}
 
   private final EventLoop loop;
+  private final QueryBatcher batcher;
   private final Rpc rpc;
   private final Store store;
   private final Barrier barrier;
@@ -63,9 +66,15 @@ public final class ShardResponder {
   /** The responders of the node, in worker order. Empty until the node has started. */
   private volatile List<ShardResponder> responders = List.of();
 
+  /** The version of the metadata that {@link #batchesSearches} was read from. */
+  private long settingsVersion = -1;
+
+  private boolean batchesSearches;
+
   public ShardResponder(
       EventLoop loop, Rpc rpc, Store store, Replication replication, MetadataService metadata) {
     this.loop = loop;
+    this.batcher = new QueryBatcher(loop);
     this.rpc = rpc;
     this.store = store;
     this.barrier = replication.getQueryBarrier();
@@ -168,6 +177,26 @@ public final class ShardResponder {
     Registration<Q, R> registration =
         (Registration<Q, R>)
             Objects.requireNonNull(registrationsByMethodId.get(call.method.method().id()));
+    return registration.evaluator.isBatched(call.request.parameters()) && isBatchingEnabled()
+        ? batcher.submitQuery(() -> answerShards(registration, call, database, shards))
+        : answerShards(registration, call, database, shards);
+  }
+
+  private boolean isBatchingEnabled() {
+    ClusterMetadata state = metadata.getCurrent();
+    if (state.version() != settingsVersion) {
+      settingsVersion = state.version();
+      batchesSearches =
+          ClusterSettings.read(state).searchBatching() == ClusterSettings.SearchBatching.ON;
+    }
+    return batchesSearches;
+  }
+
+  private <Q, R> CompletableFuture<WorkerResult<R>> answerShards(
+      Registration<Q, R> registration,
+      Call<Q, R> call,
+      DatabaseInfo database,
+      List<ShardId> shards) {
     boolean isChecked = registration.evaluator.readsSelectableLeaves(call.request.parameters());
     PendingLeafCheck check = new PendingLeafCheck(findRules, isChecked ? shards : List.of());
     CompletableFuture<List<ShardId>> passed = registration.barrier.await(shards);
