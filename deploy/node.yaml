@@ -11,6 +11,9 @@ weight_port: 5985
 admin:
   user: admin
   password_hash: "<purgedb hash-password>"
+# Holds the output of 'openssl rand -hex 32'. Keep it off the disk of data_directory.
+encryption:
+  key_file: encryption.key
 security:
   http_tls: {certificate_file: node.pem, key_file: node.key}
   cluster_tls: {certificate_file: node.pem, key_file: node.key, ca_file: ca.pem}

@@ -13,6 +13,7 @@ import io.purgedb.node.NodeConfigFile;
 import io.purgedb.node.PeerClusterConfig;
 import io.purgedb.node.SecurityConfig;
 import io.purgedb.node.Tuning;
+import io.purgedb.runtime.encryption.WrappingKey;
 import io.purgedb.runtime.io.AtomicFile;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.linux.LinuxFileSystem;
@@ -34,6 +35,7 @@ final class DevDirectory {
   /** Node i serves other nodes on the base port + this offset + i, so this also bounds i. */
   private static final int CLUSTER_PORT_OFFSET = 500;
 
+  private static final String KEY_FILE = "encryption.key";
   private static final String PEER_PASSWORD_FILE = "peer-password";
   private static final int SECRET_BYTES = 32;
   private static final int PASSWORD_BYTES = 12;
@@ -118,6 +120,12 @@ final class DevDirectory {
 
   /** Writes each file that is absent or has other settings, so that manual edits are retained. */
   void writeConfigs(List<NodeConfig> configs, int machineNodeCount) throws IOException {
+    // A new key would only hide that the key of an existing cluster is missing.
+    if (!configs.isEmpty()
+        && findExistingConfig() == null
+        && !Files.exists(root.resolve(KEY_FILE))) {
+      writeFile(root.resolve(KEY_FILE), generateSecret(WrappingKey.SIZE_BYTES) + "\n");
+    }
     String jvmOptions = MachineShare.measure(machineNodeCount).toJvmOptions();
     for (NodeConfig config : configs) {
       Path configFile = getConfigFile(config.nodeId());
@@ -188,7 +196,7 @@ final class DevDirectory {
         new Cluster(
             generateSecret(SECRET_BYTES), workerCount, new Listen(host, clusterPort), members),
         SecurityConfig.DEFAULT,
-        EncryptionConfig.DEFAULT,
+        new EncryptionConfig("../" + KEY_FILE, List.of()),
         PeerClusterConfig.DEFAULT,
         Tuning.DEFAULT);
   }

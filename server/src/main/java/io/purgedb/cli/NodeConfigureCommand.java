@@ -1,6 +1,7 @@
 package io.purgedb.cli;
 
 import io.purgedb.node.ConfigException;
+import io.purgedb.node.EncryptionConfig;
 import io.purgedb.node.NodeConfig;
 import io.purgedb.node.NodeConfig.Cluster;
 import io.purgedb.node.NodeConfig.Listen;
@@ -90,9 +91,24 @@ final class NodeConfigureCommand implements Callable<Integer> {
             deriveListen(cluster.listen(), member.host(), newHost, portOffset),
             members),
         template.security(),
-        template.encryption(),
+        isSameHost ? resolveKeyFile(template.encryption()) : template.encryption(),
         template.peerCluster(),
         template.tuning());
+  }
+
+  /** Returns {@code encryption} with the same file, relative to the new {@code node.yaml}. */
+  private EncryptionConfig resolveKeyFile(EncryptionConfig encryption) {
+    Path keyFile = Path.of(encryption.keyFile());
+    if (encryption.keyFile().isEmpty() || keyFile.isAbsolute()) {
+      return encryption;
+    }
+    Path relativeFile =
+        configFile
+            .toAbsolutePath()
+            .resolveSibling("")
+            .normalize()
+            .relativize(templateFile.toAbsolutePath().resolveSibling(keyFile).normalize());
+    return new EncryptionConfig(relativeFile.toString(), List.of());
   }
 
   private static Listen deriveListen(

@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
     },
     sortOptions = false)
 final class SearchFilesCommand implements Callable<Integer> {
-  static final int MATCH_EXIT_CODE = 3;
+  private static final int MATCH_EXIT_CODE = 3;
 
   /** Exceeds a compressed record, and bounds the size of a text. */
   private static final int OVERLAP_BYTES = 64 << 10;
@@ -50,8 +50,6 @@ final class SearchFilesCommand implements Callable<Integer> {
       paramLabel = "TEXT",
       description = "The id or some text of a live document on this node. The search must find it.")
   String controlText = "";
-
-  InputStream input = System.in;
 
   @Override
   public Integer call() throws IOException {
@@ -88,7 +86,7 @@ final class SearchFilesCommand implements Callable<Integer> {
   /** Returns the control and then each line, with one character for each byte. */
   private List<String> readPatterns() throws IOException {
     List<String> texts = new ArrayList<>(List.of(controlText));
-    new String(input.readAllBytes(), UTF_8)
+    new String(System.in.readAllBytes(), UTF_8)
         .replaceFirst("^\\uFEFF", "")
         .lines()
         .forEach(texts::add);

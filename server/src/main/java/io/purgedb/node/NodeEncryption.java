@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeEncryption implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeEncryption.class);
   private static final long FILE_POLL_PERIOD_SECONDS = 2;
-  private static final long COMMAND_POLL_PERIOD_SECONDS = 60;
+  private static final long COMMAND_POLL_PERIOD_SECONDS = 30;
 
   /** A rewrite of an intact key file is only a read and a sync. */
   private static final long REPAIR_PERIOD_SECONDS = 3600;

@@ -91,6 +91,7 @@ class ReleaseTest {
                     + " -addext subjectAltName=IP:127.0.0.1 -keyout node.key -out node.pem")
                 .split(" ")));
     Files.copy(directory.resolve("node.pem"), directory.resolve("ca.pem"));
+    Files.writeString(directory.resolve("encryption.key"), "7e".repeat(32) + "\n");
     Path passwordFile = Files.writeString(directory.resolve("password"), PASSWORD + "\n");
     String hash = runToSuccess(createCommand("hash-password").redirectInput(passwordFile.toFile()));
     Files.writeString(

@@ -20,7 +20,8 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 /**
  * The configuration of a cluster. Node i is in zone i modulo 3.
  *
- * @param settings further members of {@code node.yaml}, by their dotted names
+ * @param settings further members of {@code node.yaml}, by their dotted names. The nodes encrypt,
+ *     unless {@code encryption} is set to an empty mapping
  * @param isProxied whether the nodes reach each other through the {@link ProxyNetwork}
  * @param hasLoopDisks whether each data directory is a {@link LoopDisk}
  */
@@ -34,6 +35,8 @@ public record ClusterOptions(
   public static final int ZONE_COUNT = 3;
   public static final ClusterOptions THREE_SMALL_NODES =
       new ClusterOptions(3, 2, 1024, Map.of(), true);
+
+  private static final String KEY_FILE = "encryption.key";
 
   public ClusterOptions(
       int nodeCount,
@@ -62,7 +65,12 @@ public record ClusterOptions(
         .putObject("cluster")
         .put("secret", UUID.randomUUID().toString())
         .put("worker_count", workerCount);
+    common.putObject("encryption").put("key_file", "../" + KEY_FILE);
     settings.forEach((name, value) -> putSetting(common, name, value));
+    if (common.path("encryption").isEmpty()) {
+      // Earlier releases refuse the section.
+      common.remove("encryption");
+    }
     writeNodeFiles(common, nodes, IntStream.range(0, nodeCount).boxed().toList(), network);
   }
 
@@ -87,6 +95,9 @@ public record ClusterOptions(
               .toList());
       try {
         Path directory = Files.createDirectories(nodes.get(index).getDirectory());
+        if (!Files.exists(directory.resolveSibling(KEY_FILE))) {
+          Files.writeString(directory.resolveSibling(KEY_FILE), "7e".repeat(32));
+        }
         YAMLMapper.shared().writeValue(directory.resolve("node.yaml"), config);
         Files.write(
             directory.resolve("jvm.options"),

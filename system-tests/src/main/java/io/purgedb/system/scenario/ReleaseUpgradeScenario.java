@@ -45,6 +45,11 @@ final class ReleaseUpgradeScenario extends RollingRestartScenario {
   }
 
   @Override
+  Map<String, Object> getSettings() {
+    return Map.of("encryption", Map.of());
+  }
+
+  @Override
   void runScenario(TestCluster cluster) {
     Path oldRelease = getInitialRelease();
     Path newRelease = Launcher.CURRENT_CHECKOUT;

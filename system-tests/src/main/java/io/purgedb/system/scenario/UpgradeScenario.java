@@ -45,6 +45,11 @@ final class UpgradeScenario extends ClusterScenario {
   }
 
   @Override
+  Map<String, Object> getSettings() {
+    return Map.of("encryption", Map.of());
+  }
+
+  @Override
   boolean needsProxies() {
     return false;
   }
