@@ -2,8 +2,13 @@ package io.purgedb.cli;
 
 import io.purgedb.cli.BackupFile.FrameType;
 import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.runtime.encryption.PortableFile;
+import io.purgedb.runtime.encryption.WrappingKey;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,6 +30,7 @@ class BackupCommand implements Callable<Integer> {
   @Mixin ConnectionOptions connection = new ConnectionOptions();
 
   @Mixin DatabaseOutputOptions options = new DatabaseOutputOptions();
+  @Mixin BackupKeyOptions keyOptions = new BackupKeyOptions();
 
   StateScan.Scope getScope() {
     return StateScan.Scope.ALL;
@@ -32,15 +38,19 @@ class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    List<WrappingKey> keys = keyOptions.readKeys();
     try (ApiClient client = connection.createClient();
         OutputFile file = options.openFile()) {
       NodeVersion.checkVersion(client);
       DatabaseScanner scanner = new DatabaseScanner(client, options.database);
       boolean hasLeafMarkers =
           getScope() == StateScan.Scope.REGISTRY && scanner.getHeader().supportsLeafMarkers();
+      OutputStream output =
+          keys.isEmpty()
+              ? file.getStream()
+              : PortableFile.encryptFile(file.getStream(), keys.getFirst(), new SecureRandom());
       BackupFile.Writer writer =
-          new BackupFile.Writer(
-              file.getStream(), hasLeafMarkers, scanner.getHeader().supportsHeldLeaves());
+          new BackupFile.Writer(output, hasLeafMarkers, scanner.getHeader().supportsHeldLeaves());
       Progress progress = new Progress("Entries written");
       BackupPreamble preamble =
           BackupPreamble.writeFrames(scanner, writer, getScope() == StateScan.Scope.ALL, progress);

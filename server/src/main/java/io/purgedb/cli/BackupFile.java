@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Document;
+import io.purgedb.runtime.encryption.PortableFile;
+import io.purgedb.runtime.encryption.WrappingKey;
 import io.purgedb.shard.StateScan;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * frames. A frame is a type byte, a 4-byte length, the payload, and the CRC-32C of the types,
  * lengths and payloads of all frames so far, so it also detects a missing or moved frame. Numbers
  * are big-endian. The first frame is a header and the last is {@link FrameType#END}. Payloads are
- * bodies of {@link BackupProtocol}. A key may have several states, which merge.
+ * bodies of {@link BackupProtocol}. A key may have several states, which merge. With a key, all
+ * that is the content of a {@link PortableFile}.
  */
 final class BackupFile {
   enum FrameType {
@@ -131,8 +134,8 @@ final class BackupFile {
     private long offset = (long) MAGIC.length + Integer.BYTES;
     private int version;
 
-    Reader(Path path) throws IOException {
-      this(path, openFile(path));
+    Reader(Path path, List<WrappingKey> keys) throws IOException {
+      this(path, openFile(path, keys));
     }
 
     /** Error messages name {@code path}. */
@@ -148,11 +151,17 @@ final class BackupFile {
       }
     }
 
-    private static InputStream openFile(Path path) throws IOException {
+    private static InputStream openFile(Path path, List<WrappingKey> keys) throws IOException {
       if (!Files.isRegularFile(path)) {
         throw new IOException(path + " does not exist, or is not a regular file");
       }
-      return new BufferedInputStream(Files.newInputStream(path));
+      BufferedInputStream storedBytes = new BufferedInputStream(Files.newInputStream(path));
+      try {
+        return PortableFile.decryptFile(path, storedBytes, keys);
+      } catch (IOException failure) {
+        storedBytes.close();
+        throw failure;
+      }
     }
 
     /** Reads the header frame, which precedes every {@link #readFrame}. */
@@ -230,8 +239,8 @@ final class BackupFile {
   }
 
   /** Checks every frame of {@code path}, and returns its header frame. */
-  static Frame verifyFile(Path path) throws IOException {
-    try (Reader reader = new Reader(path)) {
+  static Frame verifyFile(Path path, List<WrappingKey> keys) throws IOException {
+    try (Reader reader = new Reader(path, keys)) {
       Frame header = reader.readHeader();
       while (reader.readFrame() != null) {
         // Reading a frame checks it.

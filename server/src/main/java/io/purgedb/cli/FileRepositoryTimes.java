@@ -3,6 +3,7 @@ package io.purgedb.cli;
 import io.purgedb.cluster.RepositoryProperties;
 import io.purgedb.coordinator.backup.AuditedOrders;
 import io.purgedb.http.backup.BackupProtocol.Header;
+import io.purgedb.runtime.encryption.WrappingKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,7 +13,8 @@ import java.util.Objects;
  * A backup and its registry file may come from different clusters. A repository that one of them
  * lists then lacks the orders that only the other has.
  */
-record FileRepositoryTimes(Path backupPath, Path registryPath, Header registryHeader) {
+record FileRepositoryTimes(
+    Path backupPath, Path registryPath, Header registryHeader, List<WrappingKey> keys) {
   /** Returns {@code merged}, the header of both files, with times that precede those orders. */
   Header limitTimes(Header merged) throws IOException, InterruptedException {
     List<String> names =
@@ -37,9 +39,9 @@ record FileRepositoryTimes(Path backupPath, Path registryPath, Header registryHe
     return limited;
   }
 
-  private static AuditedOrders readOrders(Path path) throws IOException, InterruptedException {
+  private AuditedOrders readOrders(Path path) throws IOException, InterruptedException {
     AuditedOrders orders = new AuditedOrders();
-    try (BackupFile.Reader reader = new BackupFile.Reader(path)) {
+    try (BackupFile.Reader reader = new BackupFile.Reader(path, keys)) {
       reader.readHeader();
       reader.readFrames(frame -> orders.addReceipts(frame.decodeStates()));
     }

@@ -6,6 +6,7 @@ import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Document;
 import io.purgedb.model.ShardSplit;
 import io.purgedb.node.ConfigException;
+import io.purgedb.runtime.encryption.WrappingKey;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Parameters;
 final class RestoreCommand implements Callable<Integer> {
 
   @Mixin RestoreUpload upload = new RestoreUpload();
+  @Mixin BackupKeyOptions keyOptions = new BackupKeyOptions();
 
   @Parameters(paramLabel = "FILE", description = "The backup.")
   Path path = Path.of("");
@@ -39,20 +41,21 @@ final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    BackupFile.Frame headerFrame = BackupFile.verifyFile(path);
+    List<WrappingKey> keys = keyOptions.readKeys();
+    BackupFile.Frame headerFrame = BackupFile.verifyFile(path, keys);
     if (headerFrame.type() != BackupFile.FrameType.BACKUP_HEADER) {
       throw new ConfigException(path + " is a registry export, not a backup");
     }
     BackupProtocol.Header header = decodeHeader(headerFrame);
     if (registryPath != null && !registryPath.equals(path)) {
-      BackupFile.verifyFile(registryPath);
+      BackupFile.verifyFile(registryPath, keys);
     }
-    try (BackupFile.Reader backup = new BackupFile.Reader(path);
-        BackupFile.Reader secondPass = new BackupFile.Reader(path);
+    try (BackupFile.Reader backup = new BackupFile.Reader(path, keys);
+        BackupFile.Reader secondPass = new BackupFile.Reader(path, keys);
         BackupFile.Reader registry =
-            registryPath == null ? null : new BackupFile.Reader(registryPath);
+            registryPath == null ? null : new BackupFile.Reader(registryPath, keys);
         BackupFile.Reader secondRegistryPass =
-            registryPath == null ? null : new BackupFile.Reader(registryPath)) {
+            registryPath == null ? null : new BackupFile.Reader(registryPath, keys)) {
       if (!Arrays.equals(backup.readHeader().payload(), headerFrame.payload())
           || !Arrays.equals(secondPass.readHeader().payload(), headerFrame.payload())) {
         throw new IOException(path + " changed while it was read");
@@ -72,7 +75,7 @@ final class RestoreCommand implements Callable<Integer> {
         sources.addFirst(createRegistrySource(registryFrame, registry, secondRegistryPass));
       }
       upload.restoreDatabase(
-          mergeHeaders(header, registryHeader),
+          mergeHeaders(header, registryHeader, keys),
           sources,
           List.of(new Part(header.shardCount(), secondPass)),
           null,
@@ -83,7 +86,9 @@ final class RestoreCommand implements Callable<Integer> {
   }
 
   private BackupProtocol.Header mergeHeaders(
-      BackupProtocol.Header backup, BackupProtocol.@Nullable Header registry)
+      BackupProtocol.Header backup,
+      BackupProtocol.@Nullable Header registry,
+      List<WrappingKey> keys)
       throws IOException, InterruptedException {
     if (registry == null || registryPath == null) {
       return backup;
@@ -93,7 +98,7 @@ final class RestoreCommand implements Callable<Integer> {
     // A replacement keeps the repositories of the serving database.
     return upload.replacesDatabase || registryPath.equals(path)
         ? merged
-        : new FileRepositoryTimes(path, registryPath, registry).limitTimes(merged);
+        : new FileRepositoryTimes(path, registryPath, registry, keys).limitTimes(merged);
   }
 
   private RestoreSource createRegistrySource(

@@ -108,7 +108,8 @@ public record WrappingKeySource(NodeConfig config, Path baseDirectory) {
     }
   }
 
-  private static List<WrappingKey> parseKeys(String source, String text) {
+  /** Returns at least one key, or throws a {@link ConfigException} that names {@code source}. */
+  public static List<WrappingKey> parseKeys(String source, String text) {
     List<WrappingKey> keys = new ArrayList<>();
     List<String> lines = text.replaceFirst("^\\uFEFF", "").lines().map(String::strip).toList();
     for (int index = 0; index < lines.size(); index++) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,6 +62,6 @@ class BackupFileTest {
   }
 
   private BackupFile.Frame verifyBytes(byte[] bytes) throws IOException {
-    return BackupFile.verifyFile(Files.write(directory.resolve("backup"), bytes));
+    return BackupFile.verifyFile(Files.write(directory.resolve("backup"), bytes), List.of());
   }
 }

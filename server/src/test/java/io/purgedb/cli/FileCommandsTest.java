@@ -75,7 +75,7 @@ final class FileCommandsTest {
     writeBackupDuringOrders();
 
     List<Document> states = new ArrayList<>();
-    try (BackupFile.Reader reader = new BackupFile.Reader(options.path)) {
+    try (BackupFile.Reader reader = new BackupFile.Reader(options.path, List.of())) {
       reader.readHeader();
       for (BackupFile.Frame frame = reader.readFrame(); frame != null; frame = reader.readFrame()) {
         states.addAll(frame.decodeStates());
@@ -236,7 +236,7 @@ final class FileCommandsTest {
       writer.writeFrame(BackupFile.FrameType.END, new byte[0]);
       file.commitFile();
     }
-    assertThat(BackupFile.verifyFile(options.path).type())
+    assertThat(BackupFile.verifyFile(options.path, List.of()).type())
         .isEqualTo(BackupFile.FrameType.BACKUP_HEADER);
   }
 

@@ -125,7 +125,7 @@ final class OverlappingOrderTest extends RepositoryTestBase {
     command.options.path = directory.resolve("backup");
     assertThat(command.call()).isZero();
     List<Frame> frames = new ArrayList<>();
-    try (BackupFile.Reader reader = new BackupFile.Reader(command.options.path)) {
+    try (BackupFile.Reader reader = new BackupFile.Reader(command.options.path, List.of())) {
       reader.readHeader();
       reader.readFrames(frames::add);
     }

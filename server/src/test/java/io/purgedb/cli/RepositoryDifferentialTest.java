@@ -112,7 +112,7 @@ final class RepositoryDifferentialTest extends RepositoryTestBase {
     command.options.path = directory.resolve("file" + filesByNumber.size());
     assertThat(command.call()).isZero();
     List<Document> states = new ArrayList<>();
-    try (BackupFile.Reader reader = new BackupFile.Reader(command.options.path)) {
+    try (BackupFile.Reader reader = new BackupFile.Reader(command.options.path, List.of())) {
       reader.readHeader();
       reader.readFrames(frame -> states.addAll(frame.decodeStates()));
     }

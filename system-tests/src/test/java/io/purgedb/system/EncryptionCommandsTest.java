@@ -63,6 +63,44 @@ final class EncryptionCommandsTest {
     }
   }
 
+  @Test
+  void encryptedBackupAndRegistryExportRestoreOnlyWithTheirKeys() throws IOException {
+    String backup = directory.resolve("backup").toString();
+    String registry = directory.resolve("registry").toString();
+    String oldKey = "0a".repeat(32) + "\n";
+    Path oldKeyFile = Files.writeString(directory.resolve("old.key"), oldKey);
+    Path keyFile = Files.writeString(directory.resolve("new.key"), "0b".repeat(32) + "\n" + oldKey);
+    try (TestCluster cluster = TestCluster.startCluster(directory, 1)) {
+      TestNode node = cluster.getNode(0);
+      node.sendUntilDefinite("PUT", "/qzrecords?q=1", Map.of()).expectStatus(201);
+      node.putDocument("/qzrecords/qzlive", Map.of());
+      node.putDocument("/qzrecords/qzpurged", Map.of());
+      node.runCommand(0, "backup", "qzrecords", backup, "--key-file=" + oldKeyFile);
+      node.sendUntilDefinite("POST", "/qzrecords/_purge", Map.of("qzpurged", "*"))
+          .expectStatus(201);
+      String output =
+          node.runCommand(0, "export-registry", "qzrecords", registry, "--key-file=" + keyFile);
+      node.sendUntilDefinite("DELETE", "/qzrecords?erase_registry=true", null).expectStatus(200);
+      for (String file : List.of(backup, registry)) {
+        assertThat(Files.readString(Path.of(file), ISO_8859_1))
+            .doesNotContain("PurgeDB", "qzrecords", "qzlive");
+      }
+      String registryOption = "--registry=" + registry;
+      String timeOption = "--confirm-registry-time=" + BackupTestBase.parseTime(output);
+
+      assertThat(node.runCommand(1, "restore", backup, registryOption, timeOption))
+          .contains(backup + " is encrypted under the key with id");
+      assertThat(
+              node.runCommand(
+                  1, "restore", backup, registryOption, timeOption, "--key-file=" + oldKeyFile))
+          .contains(registry + " is encrypted under the key with id");
+      node.runCommand(0, "restore", backup, registryOption, timeOption, "--key-file=" + keyFile);
+
+      node.sendUntilDefinite("GET", "/qzrecords/qzlive", null).expectStatus(200);
+      node.sendUntilDefinite("GET", "/qzrecords/qzpurged", null).expectStatus(404);
+    }
+  }
+
   private Result searchFiles(String control, String input) {
     return runCommand(input, "search-files", "--control=" + control);
   }
