@@ -41,7 +41,10 @@ public record ClusterSettings(
   public enum ReadMode {
     /** It asks one copy, which asks a second. Messages within a replica set share packets. */
     FORWARD,
-    /** It asks two copies at once, which saves a round trip and takes more packets. */
+    /**
+     * It asks two copies at once, which saves a round trip. It is off because it takes a quarter
+     * more packets. Turn it on unless the packet rate lengthens the network's tail.
+     */
     DIRECT
   }
 
@@ -49,7 +52,10 @@ public record ClusterSettings(
   public enum ConnectionMode {
     /** One thread writes the messages of all workers, in rounds. */
     SHARED,
-    /** Each worker writes its own, which saves two thread handoffs and takes more packets. */
+    /**
+     * Each worker writes its own, which halves the median read on a fast network. It is off because
+     * it takes two to four times the packets. Turn it on where those are cheap.
+     */
     PER_WORKER
   }
 

@@ -6,7 +6,7 @@ package io.purgedb.transport;
  * of past answers, it rises while nothing is answered.
  */
 public final class QueryQueueMeter {
-  private static final double TIME_CONSTANT_NANOS = 300e6;
+  private static final double TIME_CONSTANT_NANOS = 100e6;
 
   private int pendingCount;
   private long lastUpdateNanos;

@@ -29,8 +29,8 @@ class QueryQueueMeterTest {
     meter.recordArrival(0);
     meter.recordArrival(0);
 
-    assertThat(estimateMillis(50)).isBetween(80.0, 100.0);
-    assertThat(estimateMillis(300)).isGreaterThan(300);
+    assertThat(estimateMillis(50)).isBetween(70.0, 100.0);
+    assertThat(estimateMillis(300)).isGreaterThan(150);
   }
 
   private double estimateMillis(long nowMillis) {

@@ -140,11 +140,12 @@ public final class LoadMonitor {
     }
     List<Means> loopMeans = sources.probes().stream().map(WorkerProbe::finishPeriod).toList();
     sampleDelays(sources.probes(), reports);
+    Delays sustainedDelays = selectDelays(loopMeans, Means::sustainedMicros);
     WeightController.LocalState state =
         new WeightController.LocalState(
-            selectDelays(loopMeans, Means::sustainedMicros),
+            sustainedDelays,
             selectDelays(loopMeans, Means::peakMicros),
-            combineQueryLoads(sources.probes()),
+            combineQueryLoads(sources.probes(), sustainedDelays.loopMicros()),
             sources.getConnectionCount().getAsInt(),
             sources.isWarmingUp().getAsBoolean(),
             ClusterSettings.read(metadata).steering() == ClusterSettings.Steering.ON);
@@ -179,10 +180,12 @@ public final class LoadMonitor {
   }
 
   /** A global query needs every worker, so the busiest one limits the node. */
-  private static QueryLoad combineQueryLoads(List<WorkerProbe> probes) {
+  private static QueryLoad combineQueryLoads(List<WorkerProbe> probes, int loopDelayMicros) {
     List<QueryLoad> loads = probes.stream().map(WorkerProbe::getQueryLoad).toList();
     return new QueryLoad(
-        (int) loads.stream().mapToInt(QueryLoad::latencyMicros).average().orElseThrow(),
+        (int)
+            (loopDelayMicros
+                + loads.stream().mapToInt(QueryLoad::latencyMicros).average().orElseThrow()),
         (float) loads.stream().mapToDouble(QueryLoad::spareShare).min().orElseThrow());
   }
 

@@ -55,13 +55,15 @@ public record LoadReport(
   /**
    * How well a node would serve a further query.
    *
-   * @param latencyMicros the recent time from the arrival of a query to its answer
+   * @param latencyMicros the recent time from the arrival of a query at the socket to its answer
    * @param spareShare the share of the workers' time that reads and writes leave, from 0 to 1
    */
   public record QueryLoad(int latencyMicros, float spareShare) {
     public static final QueryLoad IDLE = new QueryLoad(0, 1);
 
-    /** This latency quarters the capacity. Much shorter ones hardly count. */
+    /**
+     * This latency halves the capacity. A steeper fall oscillates; see journal/placement-width.md.
+     */
     private static final double REFERENCE_LATENCY_MICROS = 40_000;
 
     private static final double MIN_SPARE_SHARE = 0.05;
@@ -69,7 +71,7 @@ public record LoadReport(
     /** Returns a positive number, to which the node's share of queries should be proportional. */
     public double computeCapacity() {
       double slowdown = 1 + latencyMicros / REFERENCE_LATENCY_MICROS;
-      return Math.max(MIN_SPARE_SHARE, spareShare) / (slowdown * slowdown);
+      return Math.max(MIN_SPARE_SHARE, spareShare) / slowdown;
     }
   }
 

@@ -3,6 +3,7 @@ package io.purgedb.coordinator.fanout;
 import io.purgedb.cluster.load.ClusterLoad;
 import io.purgedb.cluster.load.LoadReport;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -17,7 +18,24 @@ record LoadBalance(ClusterLoad load, long seed) {
   static final LoadBalance NONE = new LoadBalance(ClusterLoad.UNKNOWN, 0);
 
   /** A copy keeps all of its queries down to this share of the mean capacity. */
-  private static final double TOLERANCE = 0.9;
+  private static final double TOLERANCE = 0.7;
+
+  /** The queue time from which a node sends backlog notices, if it still answers. */
+  private static final int BACKLOG_LATENCY_MICROS = 1_000_000;
+
+  /**
+   * Adds the nodes whose queries wait as in a backlog. One that holds them and answers none, as in
+   * a catch-up, sends no notice, and would let an overload pass on to the other copies.
+   */
+  void addStalledNodes(BitSet nodeIds) {
+    load.reports()
+        .forEach(
+            (nodeId, report) -> {
+              if (report.queryLoad().latencyMicros() > BACKLOG_LATENCY_MICROS) {
+                nodeIds.set(nodeId);
+              }
+            });
+  }
 
   boolean hasReports() {
     return !load.reports().isEmpty();

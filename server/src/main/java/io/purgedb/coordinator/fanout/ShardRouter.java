@@ -179,6 +179,10 @@ public final class ShardRouter {
           admittedAvoidedNodes != null
               ? admittedAvoidedNodes
               : rpc.getBackloggedNodes(query.method().method());
+      // Without any notice there is no overload, and a stall may concern only another index.
+      if (admittedAvoidedNodes == null && !avoidedNodes.isEmpty()) {
+        context.balance.addStalledNodes(avoidedNodes);
+      }
       Attempt<Q, R> attempt = new Attempt<>(this, query.shards(), avoidedNodes);
       Int2ObjectMap<BitSet> assignment = attempt.assignAllShards();
       if (admittedAvoidedNodes == null) {

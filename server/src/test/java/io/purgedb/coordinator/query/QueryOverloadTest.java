@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.cluster.load.LoadMonitor;
+import io.purgedb.cluster.load.WorkerProbe;
 import io.purgedb.coordinator.fanout.QueryContext;
 import io.purgedb.coordinator.fanout.ShardRouter;
 import io.purgedb.model.DatabaseException;
@@ -103,6 +105,39 @@ class QueryOverloadTest {
           assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofSeconds(3));
           assertThat(successCount / 6.0).isGreaterThan(0.9 * CAPACITY * 2 / COPY_COUNT);
         });
+  }
+
+  @Test
+  void loadReportsKeepTheQueuesOfEqualNodesAndOfASlowZoneShort() {
+    startNodes(12, true);
+    startLoadReports();
+    offerQueries(0.8 * CAPACITY, 10, nodes);
+    assertThat(refusalCount).isZero();
+    assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofMillis(250));
+
+    // No call of a slow zone is later than the others of its query, so only reports reveal it.
+    nodes.stream()
+        .filter(node -> node.id % COPY_COUNT == 0)
+        .forEach(node -> node.serviceNanos *= 3);
+    offerQueries(0.6 * CAPACITY, 5, nodes);
+    offerQueries(0.6 * CAPACITY, 10, nodes);
+
+    assertThat(refusalCount).isZero();
+    assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofMillis(800));
+  }
+
+  @Test
+  void loadReportsLetAnOverloadDuringAHealBeRefusedOnArrival() {
+    startNodes(12, true);
+    startLoadReports();
+    nodes.stream()
+        .filter(node -> node.id % COPY_COUNT == 0)
+        .forEach(node -> node.barrierNanos = TimeUnit.SECONDS.toNanos(5));
+    offerQueries(3 * CAPACITY, 12, nodes);
+    offerQueries(3 * CAPACITY, 6, nodes);
+
+    assertThat(successCount / 6.0).isGreaterThan(0.9 * CAPACITY * 2 / COPY_COUNT);
+    assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofSeconds(8));
   }
 
   @Test
@@ -215,6 +250,21 @@ class QueryOverloadTest {
     database = new InMemoryMetadataService(nodeCount).createDatabase("patients", SHARD_COUNT);
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       nodes.add(new Node(nodeId, hasZones));
+    }
+  }
+
+  private void startLoadReports() {
+    InMemoryMetadataService metadata = new InMemoryMetadataService(nodes.size());
+    for (Node node : nodes) {
+      SimulatedEventLoop loop = node.loop.getProcess().createLoop();
+      LoadMonitor monitor =
+          new LoadMonitor(
+              loop, new Rpc(loop, network.createEndpoint(node.id, 1, loop)), metadata::getCurrent);
+      monitor.addListener(node.router::setLoad);
+      monitor.startReports(
+          List.of(new WorkerProbe(node.loop, node.rpc.getQueryQueueMeter(), () -> 0)),
+          () -> 0,
+          () -> false);
     }
   }
 

@@ -106,7 +106,7 @@ class ShardRouterTest {
     // The capacities are 0.25, 1 and 0.5.
     setQueryLoads(
         Map.of(
-            nodeIds.get(0), new QueryLoad(40_000, 1),
+            nodeIds.get(0), new QueryLoad(120_000, 1),
             nodeIds.get(1), new QueryLoad(0, 1),
             nodeIds.get(2), new QueryLoad(0, 0.5f)));
     assertThat(nodeIds.get(0)).isZero();
@@ -116,7 +116,7 @@ class ShardRouterTest {
       counts[routeRequest(_ -> ShardQuery.ANY_COPY).get(0)]++;
     }
 
-    assertThat(counts[0]).isBetween(420, 530);
+    assertThat(counts[0]).isBetween(560, 660);
     assertThat(counts[nodeIds.get(1)]).isEqualTo(1000 - counts[0]);
     assertThat(routeRequest(_ -> 0)).containsEntry(0, 0);
   }
@@ -136,7 +136,7 @@ class ShardRouterTest {
   void roundsOfOneRequestUseTheSameCopies() {
     for (int count = 0; count < 50; count++) {
       QueryContext context = new QueryContext(() -> {}, () -> true);
-      setQueryLoads(Map.of(0, new QueryLoad(40_000, 1)));
+      setQueryLoads(Map.of(0, new QueryLoad(120_000, 1)));
       Map<Integer, Integer> firstRound = routeAll(_ -> ShardQuery.ANY_COPY, context);
 
       setQueryLoads(Map.of());
