@@ -3,6 +3,7 @@ package io.purgedb.index.analysis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.TextIndexOptions;
+import io.purgedb.index.postings.Bytes;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
@@ -69,6 +70,12 @@ public final class ValueFields {
 
   public static int getEntryEnd(byte[] entries, int offset) {
     return offset + HEADER_BYTES + Byte.toUnsignedInt(entries[offset + 1]);
+  }
+
+  /** Returns the {@link Bytes#getSortPrefix} of the value of an entry in a padded array. */
+  public static long getSortPrefix(byte[] entries, int offset) {
+    return Bytes.getSortPrefix(
+        entries, offset + HEADER_BYTES, Byte.toUnsignedInt(entries[offset + 1]));
   }
 
   public static byte[] createEntry(int field, byte[] value) {

@@ -92,27 +92,64 @@ final class ColumnScan {
   }
 
   /** Adds the values of {@code matches} to {@code facets}. */
-  void countValues(DocumentSet matches, FacetCounts facets) throws IOException {
-    if (column.getValueCount() / MAX_VALUES_PER_MATCH > matches.getSize()) {
-      matches.visitMembers(number -> facets.addValues(1L << field, seekRow(number)));
-      return;
-    }
-    int[] counts = new int[column.getValueCount()];
-    matches.visitMembers(
-        number -> {
-          int count = column.readRanks(number, buffer);
-          if (count == ValueColumnReader.OVERFLOW) {
-            facets.addValues(1L << field, seekRow(number));
-          }
-          for (int index = 0; index < count; index++) {
-            counts[buffer[index]]++;
-          }
-        });
+  void countValues(FacetCounts.Request request, DocumentSet matches, FacetCounts facets)
+      throws IOException {
+    int[] counts =
+        countRanks(matches, new RowCounter(facets, request, 1L << field, 0), Integer.MAX_VALUE);
     for (int rank = 0; rank < counts.length && facets.isComplete(); rank++) {
       if (counts[rank] > 0) {
         facets.addEntry(ValueFields.createEntry(field, column.readValue(rank)), 0, counts[rank]);
       }
     }
+  }
+
+  /** Adds {@code matches} to the counts of this field's ranges in {@code facets}. */
+  void countRanges(FacetCounts.Request request, DocumentSet matches, FacetCounts facets)
+      throws IOException {
+    // A document with two values in a range counts once.
+    int[] counts = countRanks(matches, new RowCounter(facets, request, 0, 1L << field), 1);
+    for (int index = 0; index < request.ranges().size() && counts.length > 0; index++) {
+      ValueRange range = request.ranges().get(index);
+      if (range.field() == field) {
+        int endRank = countLowerValues(range.upperBound());
+        long sum = 0;
+        for (int rank = countLowerValues(range.lowerBound()); rank < endRank; rank++) {
+          sum += counts[rank];
+        }
+        facets.rangeCounts()[index] += sum;
+      }
+    }
+  }
+
+  /**
+   * Returns the number of matches for each rank, or none if they are few. The matches that it does
+   * not count, including those with more than {@code maxRankCount} values, go to {@code others}.
+   */
+  private int[] countRanks(DocumentSet matches, RowCounter others, int maxRankCount)
+      throws IOException {
+    if (column.getValueCount() / MAX_VALUES_PER_MATCH > matches.getSize()) {
+      matches.visitMembers(number -> others.addRow(seekRow(number)));
+      return new int[0];
+    }
+    int[] counts = new int[column.getValueCount()];
+    int[] ranks = buffer;
+    matches.visitWindows(
+        ValueColumnReader.BUFFER_LENGTH,
+        (numbers, numberCount) -> {
+          for (int position = 0; position < numberCount; position++) {
+            int count = column.readRanks(numbers[position], ranks);
+            if (count == 1) {
+              counts[ranks[0]]++;
+            } else if (count == ValueColumnReader.OVERFLOW || count > maxRankCount) {
+              others.addRow(seekRow(numbers[position]));
+            } else {
+              for (int index = 0; index < count; index++) {
+                counts[ranks[index]]++;
+              }
+            }
+          }
+        });
+    return counts;
   }
 
   private ValueCursor seekRow(int number) throws IOException {

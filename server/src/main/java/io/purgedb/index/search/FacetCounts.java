@@ -3,7 +3,6 @@ package io.purgedb.index.search;
 import io.purgedb.index.analysis.ValueFields;
 import io.purgedb.index.analysis.ValueRange;
 import io.purgedb.index.postings.DocumentSet;
-import io.purgedb.index.postings.ValueCursor;
 import io.purgedb.index.segment.SegmentReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,40 +31,28 @@ public record FacetCounts(Map<ByteBuffer, long[]> valueCounts, long[] rangeCount
       return countedFields == 0 && ranges.isEmpty();
     }
 
+    long getRangeFields() {
+      long fields = 0;
+      for (ValueRange range : ranges) {
+        fields |= 1L << range.field();
+      }
+      return fields;
+    }
+
     public FacetCounts createCounts() {
       return new FacetCounts(new LinkedHashMap<>(), new long[ranges.size()]);
-    }
-  }
-
-  /** Counts the current document of {@code values}. */
-  void addDocument(Request request, ValueCursor values) {
-    addValues(request.countedFields, values);
-    for (int index = 0; index < rangeCounts.length; index++) {
-      rangeCounts[index] += request.ranges.get(index).matchesDocument(values) ? 1 : 0;
     }
   }
 
   /** Counts the {@code matches} of a segment. */
   void addSegment(Request request, SegmentReader segment, DocumentSet matches) throws IOException {
     for (long fields = request.countedFields; fields != 0; fields &= fields - 1) {
-      new ColumnScan(segment, Long.numberOfTrailingZeros(fields)).countValues(matches, this);
+      new ColumnScan(segment, Long.numberOfTrailingZeros(fields))
+          .countValues(request, matches, this);
     }
-    for (int index = 0; index < rangeCounts.length; index++) {
-      ValueRange range = request.ranges.get(index);
-      rangeCounts[index] +=
-          new ColumnScan(segment, range.field()).matchRange(range, matches).getSize();
-    }
-  }
-
-  /** Counts the entries of {@code fields} in the current document of {@code values}. */
-  void addValues(long fields, ValueCursor values) {
-    byte[] bytes = values.bytes;
-    for (int offset = values.start;
-        offset < values.end;
-        offset = ValueFields.getEntryEnd(bytes, offset)) {
-      if ((fields >>> bytes[offset] & 1) != 0) {
-        addEntry(bytes, offset, 1);
-      }
+    for (long fields = request.getRangeFields(); fields != 0; fields &= fields - 1) {
+      new ColumnScan(segment, Long.numberOfTrailingZeros(fields))
+          .countRanges(request, matches, this);
     }
   }
 
@@ -75,14 +62,20 @@ public record FacetCounts(Map<ByteBuffer, long[]> valueCounts, long[] rangeCount
 
   /** Adds {@code count} for the entry at {@code offset}. */
   public void addEntry(byte[] entries, int offset, long count) {
+    getCounter(entries, offset)[0] += count;
+  }
+
+  /** Returns the counter of the entry at {@code offset}. It is not retained beyond the limit. */
+  long[] getCounter(byte[] entries, int offset) {
     int end = ValueFields.getEntryEnd(entries, offset);
-    long[] sum = valueCounts.get(ByteBuffer.wrap(entries, offset, end - offset));
-    if (sum != null) {
-      sum[0] += count;
-    } else if (isComplete()) {
-      valueCounts.put(
-          ByteBuffer.wrap(Arrays.copyOfRange(entries, offset, end)), new long[] {count});
+    long[] counter = valueCounts.get(ByteBuffer.wrap(entries, offset, end - offset));
+    if (counter == null) {
+      counter = new long[1];
+      if (isComplete()) {
+        valueCounts.put(ByteBuffer.wrap(Arrays.copyOfRange(entries, offset, end)), counter);
+      }
     }
+    return counter;
   }
 
   public long estimateSizeBytes() {

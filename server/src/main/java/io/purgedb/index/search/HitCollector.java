@@ -300,8 +300,8 @@ final class HitCollector {
     if (segment != null) {
       facets.addSegment(request.facets(), segment, counted.documents);
     } else {
-      counted.documents.visitMembers(
-          number -> facets.addDocument(request.facets(), counted.part.seekValues(number)));
+      RowCounter counter = new RowCounter(facets, request.facets(), -1, -1);
+      counted.documents.visitMembers(number -> counter.addRow(counted.part.seekValues(number)));
     }
   }
 

@@ -156,12 +156,18 @@ public final class ValueColumnReader {
   /** Writes a document's ascending ranks, and returns their count or {@link #OVERFLOW}. */
   public int readRanks(int number, int[] ranks) throws IOException {
     int slotCount = column.slotCount();
-    if (number / ValueColumn.DOCUMENTS_PER_PAGE != columnPage && slotCount > 0) {
-      loadColumnPage(number / ValueColumn.DOCUMENTS_PER_PAGE);
+    int page = number / ValueColumn.DOCUMENTS_PER_PAGE;
+    if (page != columnPage && slotCount > 0) {
+      loadColumnPage(page);
     }
     long bitOffset =
         (long) columnStart * Byte.SIZE
-            + (long) (number % ValueColumn.DOCUMENTS_PER_PAGE) * slotCount * slotWidth;
+            + (long) (number & (ValueColumn.DOCUMENTS_PER_PAGE - 1)) * slotCount * slotWidth;
+    if (slotCount == 1) {
+      int rank = (int) BitWriter.readBits(columnWindow.bytes, bitOffset, slotWidth) - 1;
+      ranks[0] = rank;
+      return rank == column.valueCount() ? OVERFLOW : ~rank >>> 31;
+    }
     int count = 0;
     for (int slot = 0; slot < slotCount; slot++, bitOffset += slotWidth) {
       int rank = (int) BitWriter.readBits(columnWindow.bytes, bitOffset, slotWidth) - 1;
