@@ -34,6 +34,9 @@ final class EditAutomaton {
   /** The result of {@link #findCharacter} for each ASCII character. */
   private final long[] asciiMatches = new long[128];
 
+  /** Is 1 for each byte that starts only characters which the query lacks. */
+  private final byte[] foreignBytes = new byte[256];
+
   /** By the number of preceding characters of {@link #word}. */
   private final long[] states;
 
@@ -50,10 +53,13 @@ final class EditAutomaton {
     codePoints = text.codePoints().toArray();
     encodings = new int[codePoints.length];
     encodingLengths = new int[codePoints.length];
+    Arrays.fill(foreignBytes, 1, 0x80, (byte) 1);
+    Arrays.fill(foreignBytes, 0xC0, 0x100, (byte) 1);
     for (int index = 0; index < codePoints.length; index++) {
       byte[] encoding = Character.toString(codePoints[index]).getBytes(UTF_8);
       encodings[index] = Bytes.getInt(Arrays.copyOf(encoding, MAX_CHARACTER_BYTES), 0);
       encodingLengths[index] = encoding.length;
+      foreignBytes[encoding[0] & 0xFF] = 0;
       if (codePoints[index] < asciiMatches.length) {
         asciiMatches[codePoints[index]] |= 2L << index;
       }
@@ -70,6 +76,17 @@ final class EditAutomaton {
 
   int getCharacterCount() {
     return codePoints.length;
+  }
+
+  /** Each character that the query lacks takes an edit, and so does each missing one. */
+  boolean mayMatchWord(long leadingBytes) {
+    int foreignCount = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+      foreignCount += foreignBytes[(int) (leadingBytes >>> shift) & 0xFF];
+    }
+    int byteCount = Long.BYTES - Long.numberOfLeadingZeros(leadingBytes) / Byte.SIZE;
+    int missingCount = byteCount < Long.BYTES ? Math.max(0, codePoints.length - byteCount) : 0;
+    return foreignCount + missingCount <= maxEditCount;
   }
 
   boolean matchesWord(byte[] bytes, int offset, int length) {

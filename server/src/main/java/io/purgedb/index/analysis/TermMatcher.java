@@ -28,8 +28,16 @@ public final class TermMatcher {
   /** Is null unless the query is fuzzy. */
   private final @Nullable EditAutomaton automaton;
 
+  /** The leading bytes of each matching word, and their mask. */
+  private final long prefix;
+
+  private final long prefixMask;
+
   TermMatcher(TermQuery query) {
     this.query = query;
+    int halfBitCount = 4 * Math.min(query.length, Long.BYTES);
+    prefixMask = ~(-1L << halfBitCount << halfBitCount);
+    prefix = Bytes.getLong(query.bytes, 0) & prefixMask;
     this.automaton =
         query.maxEditCount == 0
             ? null
@@ -39,6 +47,13 @@ public final class TermMatcher {
 
   int getCharacterCount() {
     return automaton == null ? 0 : automaton.getCharacterCount();
+  }
+
+  /** A quick test of the first eight bytes of a word, zero-extended, that every match passes. */
+  public boolean mayMatchWord(long leadingBytes) {
+    return automaton == null
+        ? (leadingBytes & prefixMask) == prefix
+        : automaton.mayMatchWord(leadingBytes);
   }
 
   public boolean matchesTerm(byte[] term, int offset, int termLength) {

@@ -267,16 +267,13 @@ final class TermTable {
   private void scanTerms(TermQuery query, IntConsumer visitor) {
     ByteBuilder term = new ByteBuilder(0);
     TermMatcher matcher = query.createMatcher();
-    int halfBitCount = 4 * Math.min(query.length, Long.BYTES);
-    long mask = ~(-1L << halfBitCount << halfBitCount);
-    long prefix = Bytes.getLong(query.bytes, 0) & mask;
     for (int id = 1; id < endId; id++) {
       long second = keys[KEY_LENGTH * id + 1];
       long first =
           isLongWord(second)
               ? Bytes.getLong(longWords.bytes, (int) ~second)
               : keys[KEY_LENGTH * id];
-      if ((first & mask) == prefix && query.matchesField(getFieldHash(id))) {
+      if (matcher.mayMatchWord(first) && query.matchesField(getFieldHash(id))) {
         term.size = 0;
         appendTerm(id, term);
         if (matcher.matchesTerm(term.bytes, 0, term.size)) {
