@@ -76,6 +76,32 @@ class SharedIndexTest {
     assertThat(fixture.indexDisk.getOpenHandleCount()).isZero();
   }
 
+  /** Each batch is small enough to be applied without the lock, and has many terms for its size. */
+  @Test
+  void concurrentBuildsFromBatchesThatWereAnalyzedAheadKeepTheirDocumentsApart() {
+    fixture = new IndexFixture(1, IndexFixture.createConfig(1000, 1024, 10_000));
+    fixture.definitions = List.of();
+    setShards(SHARDS);
+    for (ShardId shard : SHARDS) {
+      fixture.copy = fixture.openCopy(shard);
+      for (int index = 0; index < 200; index++) {
+        fixture.write("id" + index, ("s" + shard.index() + " ").repeat(70));
+      }
+    }
+    fixture.waitUntilIdle();
+    // The tasks of the copies then alternate.
+    fixture.process.setMaxOffloadDelay(Duration.ZERO);
+    fixture.setDefinitions(List.of(IndexFixture.DEFINITION));
+    fixture.waitUntilIdle();
+    for (ShardId shard : SHARDS) {
+      fixture.copy = fixture.openCopy(shard);
+      List<Document> documents =
+          IntStream.range(0, 200).mapToObj(index -> fixture.load("id" + index)).toList();
+      assertThat(fixture.countHits("s" + shard.index())).isEqualTo(200);
+      assertThat(fixture.countAuditDifferences(IndexFixture.TEXT_INDEX, documents)).isZero();
+    }
+  }
+
   @Test
   void rebuildOfOneCopyLeavesTheOthersAvailable() {
     writeMarkers();

@@ -46,6 +46,10 @@ final class BatchWriter {
 
   /** Applies the batch in the current task. */
   void writeInline() {
+    if (batch.analyzed() != null) {
+      writeTerms(batch.analyzed(), Integer.MAX_VALUE);
+      return;
+    }
     TermList terms = resources.terms;
     for (; documentIndex < batch.documents().size(); documentIndex++) {
       terms.clear();
@@ -76,7 +80,10 @@ final class BatchWriter {
     }
   }
 
-  /** Analyzes the batch on another thread if necessary, and applies it in several tasks. */
+  /**
+   * Analyzes the batch on another thread if necessary, and applies it in several tasks. The caller
+   * holds the lock of the index.
+   */
   CompletableFuture<Void> writeInSlices() {
     CompletableFuture<Void> written = new CompletableFuture<>();
     CompletableFuture<AnalyzedBatch> analysis =
@@ -89,11 +96,19 @@ final class BatchWriter {
 
   private void writeSlice(AnalyzedBatch analyzed, CompletableFuture<Void> written) {
     int sliceEnd = termIndex + Math.max(16, resources.config.maxInlineBytes() / TERM_COST_BYTES);
+    if (writeTerms(analyzed, sliceEnd)) {
+      written.complete(null);
+    } else {
+      resources.loop.execute(() -> writeSlice(analyzed, written));
+    }
+  }
+
+  /** Adds the terms up to about the index {@code sliceEnd}, and returns whether they were all. */
+  private boolean writeTerms(AnalyzedBatch analyzed, int sliceEnd) {
     for (; documentIndex < analyzed.endIndexes().length; documentIndex++) {
       if (analyzer.isOrderedByTerm()) {
         if (termIndex >= sliceEnd) {
-          resources.loop.execute(() -> writeSlice(analyzed, written));
-          return;
+          return false;
         }
         replaceRows(analyzed.terms(), termIndex, analyzed.endIndexes()[documentIndex]);
         termIndex = analyzed.endIndexes()[documentIndex];
@@ -108,13 +123,12 @@ final class BatchWriter {
         buffer.addTerms(analyzed.terms(), termIndex, endIndex);
         termIndex = endIndex;
         if (termIndex < analyzed.endIndexes()[documentIndex]) {
-          resources.loop.execute(() -> writeSlice(analyzed, written));
-          return;
+          return false;
         }
       }
       finishDocument();
     }
-    written.complete(null);
+    return true;
   }
 
   /** Replaces a document of an index in term order, in which each term has its own number. */

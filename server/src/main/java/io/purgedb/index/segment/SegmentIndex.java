@@ -204,7 +204,7 @@ public final class SegmentIndex {
     }
     PostingBuffer buffer = activeBuffer == null ? createBuffer() : activeBuffer;
     BatchWriter writer = new BatchWriter(resources, analyzer, parts, buffer, member, batch);
-    if (!isInline(batch) || batch.analyzed() != null) {
+    if (!isInline(batch)) {
       return writer.writeInSlices().thenRun(() -> finishBatch(member, batch, buffer));
     }
     writer.writeInline();
