@@ -51,10 +51,13 @@ Each entry records one design decision or measurement: the problem, the options 
 - [The metadata group on MicroRaft](metadata-raft.md)
 - [Moving copies and replacing voters](moves.md)
 - [One record of slow peers](peer-health.md)
+- [Routing queries by load, and wider placement](placement-width.md)
 - [Read repairs beside a slow copy](repair-storm.md)
 - [Rollback witnesses (K5)](rollback-witnesses.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Routing hash, shard-aware clients and partitions](routing.md)
+- [Shorter reads](shorter-reads.md)
+- [Clients leave a slow node](steering.md)
 - [Transport between nodes, and file access](transport.md)
 - [Verifying copies](verify.md)
 - [Who admits a write](write-routing.md)

@@ -123,7 +123,7 @@ class QueryOverloadTest {
     offerQueries(0.6 * CAPACITY, 10, nodes);
 
     assertThat(refusalCount).isZero();
-    assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofMillis(800));
+    assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofMillis(600));
   }
 
   @Test
