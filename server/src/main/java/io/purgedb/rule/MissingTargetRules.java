@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +26,21 @@ public record MissingTargetRules(RuleSet rules) {
     if (hasOnlyMarkers) {
       return null;
     }
+    RuleId orderId = findFirstOrder(document, id -> isMissing(document, id));
+    return orderId == null || covers.orderIds().contains(orderId)
+        ? null
+        : RuleAdmission.createRetentionRefusal(orderId);
+  }
+
+  /** Returns an order for which {@code document} may lack a held leaf, or null. */
+  @Nullable RuleId findRetainingOrder(Document document) {
+    return findFirstOrder(document, id -> document.leaves().isEmpty() || isMissing(document, id));
+  }
+
+  private @Nullable RuleId findFirstOrder(Document document, Predicate<RuleId> condition) {
     return rules.listAwaitedPurges(document).stream()
-        .filter(id -> isMissing(document, id))
+        .filter(condition)
         .min(Comparator.naturalOrder())
-        .filter(id -> !covers.orderIds().contains(id))
-        .map(RuleAdmission::createRetentionRefusal)
         .orElse(null);
   }
 
@@ -47,8 +58,9 @@ public record MissingTargetRules(RuleSet rules) {
    * @param entry has the current covers of the document
    */
   public Document addExemptions(Document state, Document entry) {
-    RuleId awaitedId = state.leaves().isEmpty() ? null : rules.findAwaitedPurge(entry);
-    if (awaitedId == null || !wasMissing(entry, awaitedId)) {
+    RuleId awaitedId =
+        state.leaves().isEmpty() ? null : findFirstOrder(entry, id -> wasMissing(entry, id));
+    if (awaitedId == null) {
       return state;
     }
     List<Leaf> leaves = new ArrayList<>();
@@ -60,13 +72,6 @@ public record MissingTargetRules(RuleSet rules) {
       leaves.add(leaf.withExemptions(List.copyOf(exemptions)));
     }
     return state.withLeaves(leaves);
-  }
-
-  /**
-   * Returns whether {@code document}, which awaits the purge of {@code orderId}, may be missing.
-   */
-  boolean lacksHeldLeaf(Document document, RuleId orderId) {
-    return document.leaves().isEmpty() || isMissing(document, orderId);
   }
 
   private boolean wasMissing(Document document, RuleId orderId) {

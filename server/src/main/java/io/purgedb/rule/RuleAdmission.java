@@ -48,12 +48,10 @@ public record RuleAdmission(RuleSet rules) {
     if (byTarget != null) {
       return byTarget;
     }
-    RuleId awaitedId = rules.findAwaitedPurge(document);
-    if (awaitedId != null) {
+    if (rules.awaitsPurge(document)) {
       // After a restore, the order retains such a target for as long as a legal hold lasts.
-      return new MissingTargetRules(rules).lacksHeldLeaf(document, awaitedId)
-          ? createRetentionRefusal(awaitedId)
-          : new Blocked();
+      RuleId retainingId = new MissingTargetRules(rules).findRetainingOrder(document);
+      return retainingId != null ? createRetentionRefusal(retainingId) : new Blocked();
     }
     return rules.hasSelector() ? findViolation(write) : null;
   }

@@ -197,10 +197,9 @@ public final class RuleSet {
         .orElse(null);
   }
 
-  /** Returns an order that has yet to purge {@code document}, even if it is released, or null. */
-  public @Nullable RuleId findAwaitedPurge(Document document) {
-    List<RuleId> orderIds = listAwaitedPurges(document);
-    return orderIds.isEmpty() ? null : orderIds.getFirst();
+  /** Returns whether an order has yet to purge {@code document}, even if it is released. */
+  public boolean awaitsPurge(Document document) {
+    return !listAwaitedPurges(document).isEmpty();
   }
 
   List<RuleId> listAwaitedPurges(Document document) {

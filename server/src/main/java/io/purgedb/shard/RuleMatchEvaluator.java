@@ -168,7 +168,7 @@ public final class RuleMatchEvaluator
     if (!probe.hasContent()) {
       return new Match(probe.key(), revision, Outcome.NEEDS_CONTENT, false);
     }
-    if (admission.rules().findAwaitedPurge(document) != null) {
+    if (admission.rules().awaitsPurge(document)) {
       return null;
     }
     Mutation.AddLeaf write =

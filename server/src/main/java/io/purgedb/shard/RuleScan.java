@@ -243,8 +243,7 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
      */
     private Hit deferIfRetained(int hitIndex) {
       Hit hit = hits.get(hitIndex);
-      return copyRules == null
-              || copyRules.getRuleSet().findAwaitedPurge(hitEntries.get(hitIndex)) != null
+      return copyRules == null || copyRules.getRuleSet().awaitsPurge(hitEntries.get(hitIndex))
           ? new Hit(hit.ordinal(), hit.target(), hit.id(), Hit.HELD)
           : hit;
     }

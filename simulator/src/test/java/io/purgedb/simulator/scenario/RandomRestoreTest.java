@@ -27,10 +27,17 @@ import java.util.stream.Collectors;
  * retained leaf stays restorable while its hold lasts, and every order ends with the last hold.
  */
 final class RandomRestoreTest extends HoldRestoreTestBase {
-  private static final List<String> IDS = List.of("a", "b", "c");
-  private static final int PATIENT_COUNT = 4;
-  private static final int STEP_COUNT = 30;
+  private static final List<String> IDS = List.of("a", "b");
+  private static final int PATIENT_COUNT = 6;
+  private static final int STEP_COUNT = 32;
   private static final int MAX_SHARD_COUNT = 4;
+
+  /** The first steps mostly write, then hold and order, so that restores meet retained targets. */
+  private static final List<Range> OPERATION_RANGES =
+      List.of(
+          new Range(0, 7), new Range(0, 7), new Range(6, 13), new Range(7, 16), new Range(0, 24));
+
+  private record Range(int start, int end) {}
 
   private record SavedLeaf(String id, Revision revision, int patient, SavedLeaf parent, int step) {}
 
@@ -69,7 +76,7 @@ final class RandomRestoreTest extends HoldRestoreTestBase {
     takeSnapshot();
     try {
       for (int step = 0; step < STEP_COUNT; step++) {
-        runRandomOperation(step < STEP_COUNT / 5);
+        runRandomOperation(OPERATION_RANGES.get(Math.min(step / 4, OPERATION_RANGES.size() - 1)));
       }
       checkRetainedTargets();
       checkEndOfOrders();
@@ -78,18 +85,19 @@ final class RandomRestoreTest extends HoldRestoreTestBase {
     }
   }
 
-  private void runRandomOperation(boolean onlyWrites) {
-    switch (fixture.random.nextInt(onlyWrites ? 6 : 21)) {
-      case 0, 1, 2, 3 -> writeLeaf(false);
+  private void runRandomOperation(Range range) {
+    switch (fixture.random.nextInt(range.start, range.end)) {
+      case 0, 1, 2 -> writeLeaf(false);
+      case 3 -> writeLeaf(true);
       case 4, 5 -> takeSnapshot();
-      case 6 -> writeLeaf(true);
-      case 7 -> purgeRandomId();
-      case 8, 9, 10 -> placeRandomHold();
-      case 11, 12 -> releaseRandomHold();
-      case 13, 14, 15 -> saveRandomOrder();
-      case 16 -> releaseRandomOrder();
-      case 17 -> restoreSnapshot(pickElement(snapshots), true);
-      case 18, 19 -> restoreSnapshot(pickElement(snapshots), false);
+      case 6 -> writeLeaf(fixture.random.nextInt(4) == 0);
+      case 7, 8, 9 -> placeRandomHold();
+      case 10, 11, 12 -> saveRandomOrder();
+      case 13, 14, 15 -> restoreSnapshot(pickElement(snapshots), false);
+      case 16, 17, 18 -> releaseRandomHold();
+      case 19, 20 -> purgeRandomId();
+      case 21 -> releaseRandomOrder();
+      case 22 -> restoreSnapshot(pickElement(snapshots), true);
       default -> reshardDatabase();
     }
   }
@@ -142,7 +150,11 @@ final class RandomRestoreTest extends HoldRestoreTestBase {
 
   private void releaseRandomHold() {
     if (!holdsByName.isEmpty()) {
-      endHold(pickElement(List.copyOf(holdsByName.keySet())));
+      String name = pickElement(List.copyOf(holdsByName.keySet()));
+      if (retainedTargets.stream().anyMatch(target -> target.holdNames.equals(Set.of(name)))) {
+        checkRetainedTargets();
+      }
+      endHold(name);
     }
   }
 
@@ -191,6 +203,7 @@ final class RandomRestoreTest extends HoldRestoreTestBase {
   private void reshardDatabase() {
     int shardCount = 2 * cluster.getDatabase().getShardCount();
     if (shardCount <= MAX_SHARD_COUNT) {
+      checkRetainedTargets();
       history.add("reshard");
       fixture.callBackups(
           service ->
@@ -302,10 +315,15 @@ final class RandomRestoreTest extends HoldRestoreTestBase {
     return holdsByName.values().stream().anyMatch(scope -> scope.includesAny(leavesById.get(id)));
   }
 
+  /** A selector mostly matches a stored leaf. */
   private Scope createRandomScope() {
-    return fixture.random.nextBoolean()
-        ? new Scope(pickElement(IDS), -1)
-        : new Scope(null, fixture.random.nextInt(PATIENT_COUNT));
+    String id = pickElement(IDS);
+    if (fixture.random.nextInt(3) == 0) {
+      return new Scope(id, -1);
+    }
+    return leavesById.get(id).isEmpty() || fixture.random.nextInt(4) == 0
+        ? new Scope(null, fixture.random.nextInt(PATIENT_COUNT))
+        : new Scope(null, pickElement(leavesById.get(id)).patient);
   }
 
   private <T> T pickElement(List<T> elements) {

@@ -8,6 +8,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DatabaseProperty;
 import io.purgedb.cluster.FeatureLevelCommands;
 import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.coordinator.erasure.Receipt;
@@ -529,6 +530,34 @@ final class RestoredHoldTest extends HoldRestoreTestBase {
     releaseHold("case");
     fixture.waitForState(secondId, Receipt.State.ERASED);
     assertThat(readRevisions("a")).isEmpty();
+  }
+
+  /** A copy of the new database gets the rule of the last order first. */
+  @Test
+  void laterSelectorSparesAMissingTargetThatAFurtherOrderRetainsIntact() {
+    startCluster(1);
+    String earlierBody = "{\"patient\":2}";
+    Revision root = saveDocument("a", null, earlierBody);
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    Revision held = saveDocument("a", root, MATCH);
+    placeHold("case", false);
+    saveSelectorOrder();
+    RestoreFixture.Backup later = restores.takeBackup();
+    restoreInNewDatabase(earlier, later);
+    saveSelectorOrder();
+    saveOrder(new ErasureService.SelectorScope(Selector.parseExact(earlierBody.getBytes(UTF_8))));
+    RestoreFixture.Backup registry = restores.takeBackup();
+    List<RuleBatch> reversedRules =
+        registry.rules().stream()
+            .map(batch -> new RuleBatch(batch.shardIndex(), batch.rules().reversed()))
+            .toList();
+
+    restoreInNewDatabase(
+        later,
+        new RestoreFixture.Backup(
+            registry.source(), registry.number(), reversedRules, registry.states()));
+
+    assertThat(readRevisions("a")).containsExactly(held);
   }
 
   @Test
