@@ -56,13 +56,16 @@ public final class RouteParameters {
 
   /**
    * A filter function receives all parameters. PouchDB also sends those of a function that it runs
-   * itself, always with {@code style} and {@code include_docs}.
+   * itself, always with {@code include_docs}, and with {@code style} or else {@code since} and
+   * {@code limit}.
    */
   private static boolean hasFilterFunction(Parameters query) {
     String filter = query.findString("filter");
-    return filter == null
-        ? query.findString("style") != null && query.getBoolean("include_docs", false)
-        : filter.contains("/");
+    if (filter != null) {
+      return filter.contains("/");
+    }
+    boolean isPage = query.findString("since") != null && query.findString("limit") != null;
+    return (isPage || query.findString("style") != null) && query.getBoolean("include_docs", false);
   }
 
   /** Throws status 400 if one of {@code names} is neither in {@code knownNames} nor ignored. */

@@ -5,11 +5,12 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -25,6 +26,7 @@ public final class Aggregation {
   private static final int MAX_VALUE_BYTES = 1024;
   private static final int MAX_TOTAL_BYTES = 4 << 20;
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+  private static final JsonNode ZERO = NODES.numberNode(0);
 
   private enum Operator {
     SUM,
@@ -36,7 +38,14 @@ public final class Aggregation {
       Map.of("$sum", Operator.SUM, "$min", Operator.MIN, "$max", Operator.MAX);
 
   /** Of a string, only the first {@code prefixLength} characters count. */
-  private record GroupField(FieldPath path, int prefixLength) {}
+  private record GroupField(FieldPath path, int prefixLength) {
+    JsonNode truncateValue(JsonNode value) {
+      String text = value.isString() ? value.stringValue() : "";
+      return text.codePointCount(0, text.length()) > prefixLength
+          ? NODES.stringNode(text.substring(0, text.offsetByCodePoints(0, prefixLength)))
+          : value;
+    }
+  }
 
   private record Aggregate(String name, Operator operator, FieldPath path) {}
 
@@ -112,29 +121,73 @@ public final class Aggregation {
     return memberNames;
   }
 
-  /** Throws status 400 if a value or the result exceeds its limit. */
+  /**
+   * Counts {@code document} once in each group that its values select. Throws status 400 if a value
+   * or the result exceeds its limit.
+   */
   public void addDocument(JsonNode document) {
-    ArrayNode row = NODES.arrayNode();
-    ArrayNode key = row.addArray();
+    List<Set<JsonNode>> keyValues = new ArrayList<>(groupFields.size());
+    int groupCount = 1;
     for (GroupField field : groupFields) {
-      JsonNode value = findValue(field.path, document);
-      String text = value.isString() ? value.stringValue() : "";
-      key.add(
-          text.codePointCount(0, text.length()) > field.prefixLength
-              ? NODES.stringNode(text.substring(0, text.offsetByCodePoints(0, field.prefixLength)))
-              : value);
+      Set<JsonNode> values = new TreeSet<>(Collation.CODE_POINT);
+      listValues(field.path, document).forEach(value -> values.add(field.truncateValue(value)));
+      requireOneList(groupCount, values.size());
+      groupCount *= values.size();
+      keyValues.add(values);
     }
-    row.add(1);
+    ArrayNode columns = NODES.arrayNode().add(1);
     for (Aggregate aggregate : aggregates) {
-      JsonNode value = findValue(aggregate.path, document);
-      row.add(
-          aggregate.operator == Operator.SUM && !value.isNumber() ? NODES.numberNode(0) : value);
+      List<JsonNode> values = listValues(aggregate.path, document);
+      requireOneList(groupCount, values.size());
+      JsonNode result = aggregate.operator == Operator.SUM ? ZERO : NODES.nullNode();
+      for (JsonNode value : values) {
+        result = combineValues(aggregate.operator, result, value);
+      }
+      columns.add(result);
     }
-    addRow(row);
+    List<Iterator<JsonNode>> nextValues = keyValues.stream().map(Set::iterator).toList();
+    for (int group = 0; group < groupCount; group++) {
+      ArrayNode row = NODES.arrayNode();
+      ArrayNode key = row.addArray();
+      for (int index = 0; index < keyValues.size(); index++) {
+        Iterator<JsonNode> next = nextValues.get(index);
+        key.add((next.hasNext() ? next : keyValues.get(index).iterator()).next());
+      }
+      addRow(row.addAll(columns));
+    }
   }
 
-  private static JsonNode findValue(FieldPath path, JsonNode document) {
-    return Objects.requireNonNullElse(path.findValue(document), NODES.nullNode());
+  /** The values of two paths would have to be paired by their elements. */
+  private static void requireOneList(int groupCount, int valueCount) {
+    require(
+        groupCount == 1 || valueCount == 1,
+        "A document has several values for a path of `group_by`, and for another path too.");
+  }
+
+  /** Returns at least one value, which is null for a document without any. */
+  private static List<JsonNode> listValues(FieldPath path, JsonNode document) {
+    JsonNode value = path.findValue(document);
+    if (value != null) {
+      return List.of(value);
+    }
+    List<JsonNode> values = new ArrayList<>();
+    collectValues(path.names(), 0, document, values);
+    return values.isEmpty() ? List.of(NODES.nullNode()) : values;
+  }
+
+  /** A name that is no array index continues into every element of an array. */
+  private static void collectValues(List<String> names, int depth, JsonNode node, List<JsonNode> values) {
+    if (depth == names.size()) {
+      values.add(node);
+    } else if (node.isArray() && !FieldPath.isArrayIndex(names.get(depth))) {
+      node.forEach(element -> collectValues(names, depth, element, values));
+    } else {
+      String name = names.get(depth);
+      JsonNode child = node.isArray() ? node.get(Integer.parseInt(name)) : node.get(name);
+      if (child != null) {
+        collectValues(names, depth + 1, child, values);
+      }
+    }
   }
 
   /** Returns the size of the JSON values of the rows. Their trees take several times as much. */
@@ -165,17 +218,31 @@ public final class Aggregation {
     row.set(1, row.get(1).longValue() + added.get(1).longValue());
     for (int column = 2; column < row.size(); column++) {
       JsonNode previous = row.get(column);
-      JsonNode value = added.get(column);
       Operator operator = aggregates.get(column - 2).operator;
+      JsonNode value = added.get(column);
       if (operator == Operator.SUM) {
         row.set(column, addNumbers(previous, value));
-      } else if (!value.isNull()
-          && (previous.isNull()
-              || Integer.signum(Collation.UNICODE.compare(value, previous))
-                  == (operator == Operator.MIN ? -1 : 1))) {
+      } else if (replacesExtremum(operator, previous, value)) {
         row.set(column, retainValue(value, JsonTrees.serialize(previous).length));
       }
     }
+  }
+
+  private static JsonNode combineValues(Operator operator, JsonNode previous, JsonNode value) {
+    if (operator != Operator.SUM) {
+      return replacesExtremum(operator, previous, value) ? value : previous;
+    }
+    if (!value.isNumber()) {
+      return previous;
+    }
+    return previous.equals(ZERO) ? value : NODES.numberNode(addNumbers(previous, value));
+  }
+
+  private static boolean replacesExtremum(Operator operator, JsonNode previous, JsonNode value) {
+    return !value.isNull()
+        && (previous.isNull()
+            || Integer.signum(Collation.UNICODE.compare(value, previous))
+                == (operator == Operator.MIN ? -1 : 1));
   }
 
   private static BigDecimal addNumbers(JsonNode first, JsonNode second) {

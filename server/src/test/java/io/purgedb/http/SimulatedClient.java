@@ -28,7 +28,7 @@ public record SimulatedClient(
   }
 
   /** A whole response. */
-  public record Reply(int status, JsonNode json, boolean isChunked) {}
+  public record Reply(int status, JsonNode json, boolean isChunked, String text) {}
 
   public Reply sendGet(String uri) {
     return sendRequest(HttpMethod.GET, uri, "");
@@ -90,6 +90,6 @@ public record SimulatedClient(
       }
     }
     request.getResources().releaseAll();
-    return new Reply(response.status, Json.parse(bytes.toByteArray()), response.source != null);
+    return new Reply(response.status, Json.parse(bytes.toByteArray()), response.source != null, bytes.toString(UTF_8));
   }
 }

@@ -9,7 +9,9 @@ import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortField;
 import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.IdRanges;
+import io.purgedb.model.Partition;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +131,19 @@ final class FindPlanner {
             && request.namesIndex(candidate.index.designDocumentId(), candidate.index.name()));
   }
 
+  /** The selector of a query in a partition always has the range of that partition's ids. */
+  private boolean isFullScan(IndexCandidate idIndex) {
+    Partition partition = request.partition();
+    if (partition == null) {
+      return idIndex.getScore() == 0;
+    }
+    byte[] prefix = partition.getLowerBound();
+    List<IdRange> ranges = idIndex.createRanges(partition, false);
+    return ranges.size() == 1
+        && Arrays.compareUnsigned(ranges.getFirst().startId(), Arrays.copyOf(prefix, prefix.length + 1)) <= 0
+        && Arrays.equals(ranges.getFirst().endId(), partition.getUpperBound());
+  }
+
   private @Nullable String findWarning(IndexCandidate chosen) {
     List<String> warnings = new ArrayList<>();
     List<String> names = request.requestedIndex();
@@ -139,7 +154,7 @@ final class FindPlanner {
               + (names.size() == 1 ? "does not contain" : "is not")
               + " a valid index for this query.");
     }
-    if (chosen.index == null && chosen.getScore() == 0 && sortPaths.isEmpty()) {
+    if (chosen.index == null && isFullScan(chosen) && sortPaths.isEmpty()) {
       warnings.add(FULL_SCAN_WARNING);
     }
     return warnings.isEmpty() ? null : String.join("\n", warnings);

@@ -164,7 +164,7 @@ final class AllDocsHandler implements ListingHandler {
 
   private static void writeRow(JsonWriter writer, Document document, RowDocuments renderer) {
     Leaf winner = Objects.requireNonNull(document.getWinner());
-    writer.beginObject().writeName("id").writeString(document.id());
+    writer.beginLine().beginObject().writeName("id").writeString(document.id());
     writer.writeName("key").writeString(document.id());
     writer.writeName("value").beginObject().writeName("rev");
     DocumentRenderer.writeRevision(writer, document.id(), winner.revision());
@@ -183,7 +183,7 @@ final class AllDocsHandler implements ListingHandler {
 
   private static boolean writeTrailer(JsonWriter writer, boolean isFinished) {
     if (isFinished) {
-      writer.endArray().endObject();
+      writer.endLine().endArray().endObject();
     }
     return isFinished;
   }
@@ -257,7 +257,7 @@ final class AllDocsHandler implements ListingHandler {
     private void writeKeyRow(JsonWriter writer, byte[] key, Document document) {
       if (!scope.contains(document)
           || (partition != null && !partition.containsId(document.id()))) {
-        writer.beginObject().writeName("key").writeRawValue(key);
+        writer.beginLine().beginObject().writeName("key").writeRawValue(key);
         writer.writeName("error").writeString("not_found").endObject();
       } else {
         writeRow(writer, document, renderer);

@@ -253,6 +253,7 @@ final class FindRoutes {
         writer.beginObject().writeName("docs").beginArray();
       }
       for (Document document : documents) {
+        writer.beginLine();
         JsonWriter target = projection == null ? writer : new JsonWriter();
         renderer.render(target, document, document.leaves().getFirst());
         if (projection != null) {
@@ -261,7 +262,7 @@ final class FindRoutes {
       }
       resultCount += documents.size();
       if (reader.isFinished()) {
-        renderTrailer(writer.endArray(), reader);
+        renderTrailer(writer.endLine().endArray().beginLine(), reader);
       }
       return reader.isFinished();
     }
