@@ -176,7 +176,8 @@ public final class Aggregation {
   }
 
   /** A name that is no array index continues into every element of an array. */
-  private static void collectValues(List<String> names, int depth, JsonNode node, List<JsonNode> values) {
+  private static void collectValues(
+      List<String> names, int depth, JsonNode node, List<JsonNode> values) {
     if (depth == names.size()) {
       values.add(node);
     } else if (node.isArray() && !FieldPath.isArrayIndex(names.get(depth))) {

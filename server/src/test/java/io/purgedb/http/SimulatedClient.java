@@ -90,6 +90,10 @@ public record SimulatedClient(
       }
     }
     request.getResources().releaseAll();
-    return new Reply(response.status, Json.parse(bytes.toByteArray()), response.source != null, bytes.toString(UTF_8));
+    return new Reply(
+        response.status,
+        Json.parse(bytes.toByteArray()),
+        response.source != null,
+        bytes.toString(UTF_8));
   }
 }

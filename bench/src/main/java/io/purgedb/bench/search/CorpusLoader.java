@@ -4,6 +4,7 @@ import io.purgedb.bench.couchdb.DatabaseClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -12,6 +13,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Writes a corpus to the server. */
 record CorpusLoader(DatabaseClient client, PatientCorpus corpus) {
   private static final int BATCH_SIZE = 20 * PatientCorpus.UPDATE_INTERVAL;
+  private static final int MAX_CONCURRENT_BATCH_COUNT = 4;
 
   /** Does nothing if the database has all the documents, and fails if it has only some. */
   void loadCorpus(int shardCount) throws IOException, InterruptedException {
@@ -20,8 +22,9 @@ record CorpusLoader(DatabaseClient client, PatientCorpus corpus) {
     long storedCount = client.sendRequest("GET", "", "").path("doc_count").asLong() - 1;
     if (storedCount == 0) {
       IntStream.range(0, Math.ceilDiv(corpus.documentCount, BATCH_SIZE))
-          .parallel()
-          .forEach(this::loadBatch);
+          .boxed()
+          .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_BATCH_COUNT, this::loadBatch))
+          .forEach(_ -> {});
     } else if (storedCount != corpus.documentCount) {
       throw new IOException(
           "the database %s has %d documents instead of %d; delete it"
@@ -29,7 +32,8 @@ record CorpusLoader(DatabaseClient client, PatientCorpus corpus) {
     }
   }
 
-  private void loadBatch(int batchIndex) {
+  /** Returns the results of the updates. */
+  private JsonNode loadBatch(int batchIndex) {
     int start = batchIndex * BATCH_SIZE;
     int count = Math.min(BATCH_SIZE, corpus.documentCount - start);
     JsonNode results =
@@ -37,7 +41,7 @@ record CorpusLoader(DatabaseClient client, PatientCorpus corpus) {
             IntStream.range(0, count)
                 .mapToObj(index -> corpus.createPatient(start + index, false).createBody())
                 .toList());
-    writeDocuments(
+    return writeDocuments(
         IntStream.iterate(0, index -> index < count, index -> index + PatientCorpus.UPDATE_INTERVAL)
             .mapToObj(
                 index ->

@@ -3,13 +3,13 @@ package io.purgedb.coordinator.find;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Partition;
 import io.purgedb.selector.FieldPath;
 import io.purgedb.selector.JsonTrees;
 import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortField;
 import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.IdRanges;
-import io.purgedb.model.Partition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -140,7 +140,9 @@ final class FindPlanner {
     byte[] prefix = partition.getLowerBound();
     List<IdRange> ranges = idIndex.createRanges(partition, false);
     return ranges.size() == 1
-        && Arrays.compareUnsigned(ranges.getFirst().startId(), Arrays.copyOf(prefix, prefix.length + 1)) <= 0
+        && Arrays.compareUnsigned(
+                ranges.getFirst().startId(), Arrays.copyOf(prefix, prefix.length + 1))
+            <= 0
         && Arrays.equals(ranges.getFirst().endId(), partition.getUpperBound());
   }
 

@@ -197,17 +197,34 @@ class ElementIndexAndAggregateTest {
 
   @Test
   void pathContinuesIntoTheElementsOfAnArray() {
-    cluster.write("c9:a", toJson("{'day':1,'items':[{'code':'x','fee':1},{'code':'y','fee':2},{'code':'x'}]}"));
+    cluster.write(
+        "c9:a",
+        toJson("{'day':1,'items':[{'code':'x','fee':1},{'code':'y','fee':2},{'code':'x'}]}"));
     cluster.write("c9:b", toJson("{'day':1,'items':[{'code':'x','fee':4}]}"));
     cluster.write("c9:c", toJson("{'day':2,'items':[]}"));
     String path = "/patients/_partition/c9/_aggregate";
     String fees = "'aggregates':{'sum':{'$sum':'items.fee'},'max':{'$max':'items.fee'}}";
 
-    assertThat(client.sendPost(path, toJson("{'selector':{},'group_by':['day','items.code']}")).json().get("rows"))
-        .hasToString(toJson("[{'key':[1,'x'],'count':2},{'key':[1,'y'],'count':1},{'key':[2,null],'count':1}]"));
-    assertThat(client.sendPost(path, toJson("{'selector':{},'group_by':['day']," + fees + "}")).json().get("rows"))
-        .hasToString(toJson("[{'key':[1],'count':2,'sum':7,'max':4},{'key':[2],'count':1,'sum':0,'max':null}]"));
-    assertThat(client.sendPost(path, toJson("{'selector':{},'group_by':['items.code']," + fees + "}")).status())
+    assertThat(
+            client
+                .sendPost(path, toJson("{'selector':{},'group_by':['day','items.code']}"))
+                .json()
+                .get("rows"))
+        .hasToString(
+            toJson(
+                "[{'key':[1,'x'],'count':2},{'key':[1,'y'],'count':1},{'key':[2,null],'count':1}]"));
+    assertThat(
+            client
+                .sendPost(path, toJson("{'selector':{},'group_by':['day']," + fees + "}"))
+                .json()
+                .get("rows"))
+        .hasToString(
+            toJson(
+                "[{'key':[1],'count':2,'sum':7,'max':4},{'key':[2],'count':1,'sum':0,'max':null}]"));
+    assertThat(
+            client
+                .sendPost(path, toJson("{'selector':{},'group_by':['items.code']," + fees + "}"))
+                .status())
         .isEqualTo(400);
   }
 
@@ -226,7 +243,8 @@ class ElementIndexAndAggregateTest {
   void scanOfAWholePartitionIsAFallback(String selector, int expectedStatus) {
     String path = "/patients/_partition/c0/_find";
 
-    Reply strict = client.sendPost(path, toJson("{'selector':" + selector + ",'allow_fallback':false}"));
+    Reply strict =
+        client.sendPost(path, toJson("{'selector':" + selector + ",'allow_fallback':false}"));
     Reply lenient = client.sendPost(path, toJson("{'selector':" + selector + "}"));
 
     assertThat(strict.status()).isEqualTo(expectedStatus);

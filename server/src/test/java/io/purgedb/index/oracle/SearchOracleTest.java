@@ -112,7 +112,8 @@ class SearchOracleTest {
             defaults.bufferBudgetBytes(),
             Math.min(documentCount / random.nextInt(4, 20), defaults.maxBufferDocumentCount()),
             defaults.maxBatchDocumentCount(),
-            defaults.maxInlineBytes(),
+            // Some batches are written in one task, and others in several.
+            random.nextInt(8 << 10, 16 << 10),
             random.nextInt(2, 5),
             random.nextBoolean() ? 64 : defaults.blockSizeBytes(),
             Integer.MAX_VALUE,
