@@ -30,6 +30,9 @@ final class CompactionPacer {
   /** At the highest pressure. At the lowest, a commit holds the copies of only one step. */
   private static final int MAX_UNSYNCED_STEP_COUNT = 16;
 
+  /** A rewrite adds unsynced steps while they are synced within this time, and else halves them. */
+  private static final long MAX_REWRITE_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
   private static final double NANOS_PER_SECOND = (double) TimeUnit.SECONDS.toNanos(1);
 
   private final StoreConfig config;
@@ -41,6 +44,7 @@ final class CompactionPacer {
   private long sampleNanos;
   private long sampleWrittenBytes;
   private double writeRateShare;
+  private double rewriteStepCount = 1;
 
   CompactionPacer(StoreConfig config, long nowNanos, long writtenBytes) {
     this.config = config;
@@ -90,6 +94,23 @@ final class CompactionPacer {
   /** Returns the number of earlier steps whose copies may be unsynced when a step starts. */
   double getMaxUnsyncedStepCount() {
     return Math.max(pressure, writeRateShare) * MAX_UNSYNCED_STEP_COUNT;
+  }
+
+  /**
+   * As {@link #getMaxUnsyncedStepCount}, for a rewrite. Receipts and free space wait for it, and
+   * with one step for each commit it would run at a fraction of the configured rate.
+   */
+  double getMaxUnsyncedRewriteStepCount() {
+    return Math.max(getMaxUnsyncedStepCount() + 1, rewriteStepCount);
+  }
+
+  /** Records the time from the end of a rewrite's step until its copies were synced. */
+  void recordRewriteSync(long durationNanos) {
+    double nextCount =
+        durationNanos <= MAX_REWRITE_SYNC_NANOS
+            ? rewriteStepCount + 1 / rewriteStepCount
+            : rewriteStepCount / 2;
+    rewriteStepCount = Math.clamp(nextCount, 1, MAX_UNSYNCED_STEP_COUNT);
   }
 
   /** Returns the least duration of a step, which {@code isUrgent} makes the configured rate's. */

@@ -339,7 +339,13 @@ public final class Compactor {
     stepEndPositions.enqueue(log.getEndPosition());
     long requiredPosition = LogRecord.NO_POSITION;
     double maxStepCount = files.isDiskFull() ? 0 : pacer.getMaxUnsyncedStepCount();
-    while (stepEndPositions.size() > maxStepCount + (isRewriting() ? 1 : 0)) {
+    if (isRewriting()) {
+      long stepEndNanos = loop.getNanos();
+      log.awaitSync(log.getEndPosition())
+          .thenRun(() -> pacer.recordRewriteSync(loop.getNanos() - stepEndNanos));
+      maxStepCount = files.isDiskFull() ? 1 : pacer.getMaxUnsyncedRewriteStepCount();
+    }
+    while (stepEndPositions.size() > maxStepCount) {
       requiredPosition = stepEndPositions.dequeueLong();
     }
     return log.awaitSync(requiredPosition);
