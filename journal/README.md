@@ -15,6 +15,8 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Erasing one patient without touching the others](field-index.md)
 - [Suppression entries of 0.3.0 and 0.4.0 stay where they are](legacy-suppression.md)
 - [Legal holds live in the metadata, and copies enforce them](legal-holds.md)
+- [An order records the leaves that a hold covers](held-leaves.md)
+- [A tree records its root or its creation token only when it needs one](tree-markers.md)
 - [Fence numbers for selector orders](order-fences.md)
 - [Ambiguous erasure orders](order-input.md)
 - [Ranges and arrays in the selector of an order](order-ranges-and-arrays.md)

@@ -45,7 +45,7 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [J13](bugs/J13-purged-text-stays-until-the-deadline.md) | A text index keeps purged text until the deadline | **speed** for large indexes; fixed for small ones | `FileReuseTest.erasesPurgedTermOfASmallIndexLongBeforeTheDeadline` |
 | [N331](bugs/N331-removed-node-retains-databases.md) | A stopped, removed node keeps names and hash keys | **no fix possible** | `MetadataErasureTest.nodeThatMissedItsRemovalRetainsNoDatabaseOnceItRuns`, `expectedFailureRemovedNodeThatIsCutOffRetainsNoDatabase`† |
 | [J14](bugs/J14-find-duration-counts-other-partitions.md) | The duration of `_find` reveals other partitions | **fixed** | `PartitionIndexTest.pagesExamineOnlyThePartition` |
-| [N511](bugs/N511-counts-reveal-blocked-documents.md) | Counts and scores include blocked documents | **open** for `doc_count`; otherwise fixed | `NoninterferenceTest.expectedFailureBlockedDocumentDoesNotChangeTheDocumentCount`†, `blockedDocumentsChangeNoResponse` |
+| [N511](bugs/N511-counts-reveal-blocked-documents.md) | Counts and scores include blocked documents | fixed; `doc_count` only in 0.7.0 | `NoninterferenceTest.blockedDocumentChangesNoDocumentCount`, `blockedDocumentsChangeNoResponse` |
 | [J15](bugs/J15-cached-token-outlasts-its-key.md) | A JWT outlasts its key and its roles | **no fix possible** for polling and roles; the cache is fixed | `TokenVerifierTest.cachedTokensEndWithTheirKey` |
 | [J16](bugs/J17-access-log-queue-is-unbounded.md) | The access log omits orders, and loses 100 ms in a crash | **open** for the crash; orders are fixed | `AccessLogWriterTest.expectedFailureAppendedEntrySurvivesACrashBeforeTheNextFlush`†, `OrderAccessLogTest.searchByIdListsOrdersTheirPreviewsAndIdStates` |
 | [J17](bugs/J17-access-log-queue-is-unbounded.md) | An unwritable access log fills the heap | **fixed** | `AccessLogWriterTest.unwritableLogDropsTheEntriesAboveItsBoundAndAddsAGap` |
@@ -145,7 +145,7 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 
 ## Rejected arguments
 
-None of these fixes was built.
+None of these fixes was built for 0.6.0. Release 0.7.0 has those of N410, D318 and D156 as [tree markers](tree-markers.md).
 
 | Id | What holds | The fix that the argument omits or declines |
 |---|---|---|

@@ -8,8 +8,14 @@
 
 **Fix.** The helper keeps, withholds and reports the document, as that of PouchDB does. It removes it only if a pull, a push or a check has seen the upload on the server before the purge. `_purge_diff` no longer needs `purged_generation`.
 
-**Test.** `conformance/rxdb-purges.test.js`. The test "does not write a purged document back after a lost response or a reset checkpoint" required the removal. It now requires the report, and no upload after another reset, an edit and a deletion. The model has lost its exemption.
+That left a device that lost a response before an erasure with the record, and unconfirmed. The condition of [D377](D377-delayed-rxdb-creation-follows-purge.md) does not decide it:
+the purge state changes in the same way whether the purged creation was the device's or another client's.
 
-**Cost.** A device that loses a response before an erasure keeps the record, and stays unconfirmed until the application deletes it. The test "expected failure D156" shows that.
+**Second fix.** The helper sends a random `_creation_token`. From feature level 7 the tree [inherits its hash](../tree-markers.md), the purge records it, and `_purge_diff` answers `purged_creation`. The helper then removes the document and its unsent edits.
 
-The condition of [D377](D377-delayed-rxdb-creation-follows-purge.md) does not decide it. The purge state changes in the same way whether the purged creation was the device's or another client's, and a purge of an absent id changes it too.
+**What remains.** The helper keeps and reports the document if the server stored no token: at level 6, or for a creation over the tombstone of a tree that has a root hash. It does the same with an edit of a document that was created before the helper first ran.
+
+**Tests.** In `conformance/rxdb-purges.test.js`, "removes a purged upload without a response" and "removes an edit of a purged upload without a response, but not a later creation".
+Two tests of the first fix now remove the token from their upload, and keep their assertions. `TreeMarkersTest` covers the server.
+
+**Cost** (from the encodings). 5 bytes in each leaf of a document that the helper created, and about 12 at its purge.

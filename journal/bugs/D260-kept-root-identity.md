@@ -34,5 +34,8 @@ One revision of that backup must now stay gone, and the other must be restorable
 so exchanging the two changes no input of the restore. Omitting both would lose unpurged content without a report. A review [named a partial fix](../documented-bugs.md#rejected-arguments) for new data, which was not built.
 The same holds without `--keep`, as the ambiguous case of a restore. `TimelinesTest.keepOmitsAStemmedAncestorOfAKeptLeafThatWasPurgedBesideASibling` is expected to fail.
 
+**Second attempt.** The [hash of a stemmed root](../tree-markers.md) does not decide it, because both branches have the same root: that test still fails.
+A hash of each branch's first revision was rejected on paper. A backup's leaf that descends from that revision may be a later fork that nobody purged, and the restore would omit it without a report.
+
 **Tests.** `RandomKeepTest` checks histories of 60 edits, conflicts, purges, backups and restores for returned and for lost content. It failed at seed 46 before the fix, and passes 100,000 seeds.
 `TimelinesTest` has each row of the first table, and both kinds of spared leaves.

@@ -13,7 +13,11 @@ A purge may be that of another order, after the target's own hold ended. The fur
 **Second fix.** That missed a target whose id had an earlier purge, and an order that was still running at the export, whose record names no hold.
 The first is among the [recorded missing states](D382-order-purges-target-of-another-hold.md). For the second, every hold counts.
 
-**What remains** (reasoned, not reproduced). An order that was running when the `--registry` file was taken purges a missing target if it had not tried that purge yet, or if the file is a backup and the order is by ids, so that it repeats its purges.
+**Third fix.** An order by ids that was running at the export purged a missing target if it had not tried that purge yet, or repeated it. In a restored database with holds, it now defers each target that it has deferred before or that lacks its latest leaf
+(`orderThatRepeatsItsPurgesRetainsAMissingTarget`). [Held leaves](../held-leaves.md) replace the recorded missing states.
+
+**What remains** (reasoned, not reproduced). Nothing records a held revision before an order defers its document. So a new order, a `_purge`, or a selector order that was undecided at the export, can destroy one that the restored backup lacks.
+The same holds for an order by ids that had not deferred it, if the backup has an earlier revision without a leaf marker, or an earlier purge. A fix needs each hold to record its documents.
 [D402](D402-second-order-destroys-missing-target.md) covers further orders.
 
 **Tests.** `RestoredHoldTest.orderRetainsAHeldTargetThatTheRestoredBackupLacks`, `selectorHoldRetainsATargetWhoseHeldRevisionIsMissing` and `orderThatWasRunningAtTheExportRetainsAMissingTarget`.

@@ -6,8 +6,11 @@
 
 **Cause.** Such a root has no [origin and no links](D260-kept-root-identity.md).
 
-**Open.** Release 0.5.0 stored the root like a new document with the same content, and recorded nothing else. Its purge therefore leaves the registry entry of an unrelated document.
-Omitting every conflict of a purged id would drop the documents that `--keep` exists for. The restore lists the id, and omits it unless the operator keeps it.
-A review [named a fix](../documented-bugs.md#rejected-arguments) for a purge by 0.6.0, which was not built.
+**Fix.** Release 0.5.0 stored the root like a new document with the same content. From feature level 7, the first purge of a whole tree that starts above generation 1 [records a hash of its root](../tree-markers.md).
+A restore recomputes that root from the content of each conflicting leaf, and omits the leaf if it matches.
 
-**Test.** `TimelinesTest.repeatedKeepOmitsAPurgedDocumentThatRelease050Kept` is expected to fail.
+**Cost** (from the encoding). About 12 bytes, once, in the registry entry of an id that was created again and purged again.
+
+**What remains.** A purge below level 7, of a tree with about 32 edits or more, or of one kept leaf beside another, leaves no such hash. The restore lists the id, and omits it unless the operator keeps it.
+
+**Tests.** `TimelinesTest.repeatedKeepOmitsAPurgedDocumentThatRelease050Kept` and `TreeMarkersTest.repeatedPurgesOfAnIdRecordAtMostOneRoot`.

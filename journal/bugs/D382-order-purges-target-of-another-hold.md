@@ -24,8 +24,8 @@ From feature level 6, each attempt to purge the retained targets stores `HoldFin
 | A hash of every retained target's leaves in the record | Every held order would pay for it, and an export of 0.5.0 lacks it |
 | A count of targets for each hold | It does not say which target is missing, so the release of another hold would no longer purge the intact ones |
 
-**What remains** (`expectedFailureSelectorHoldRetainsARevertedTargetOfAnotherHold`). A target under two holds is purged with the release of the one that covers its restored revision, if the other is by selector,
-the order has a further target that is missing or under that other hold, and no leaf marker has a higher generation. A cluster below feature level 6 stores no findings, so there the release of any of the order's holds has only the first fix.
+**Third fix.** A target under two holds was still purged with the release of the one that covered its restored revision. The order now records its [held leaves](../held-leaves.md), the first option above, in its rule.
+Of the findings only the first remains. `selectorHoldRetainsARevertedTargetOfAnotherHold` tests it at feature levels 6 and 7.
 
 **Tests.** In `RestoredHoldTest`: `replacementOfAHoldRetainsAMissingTarget`, `selectorHoldRetainsATargetWhoseHeldRevisionIsMissing`, `laterHoldThatCoveredNoTargetRetainsNoMissingOne` and `releaseOfAHoldPurgesItsRestoredTargetWhileAnotherIsMissing`.
 With leaf markers: `LaterOrderRestoreTest.orderRetainsATargetWhoseRestoredRevisionPrecedesItsHold`.

@@ -18,12 +18,14 @@
 | Every later selector order retains the missing targets | The orders of other patients would stay `held` |
 | Later rules spare every retained target | A restore would return an erased revision of a target that was never missing |
 
-**What remains.** `_purge` of the id still destroys the held revision (`expectedFailurePurgeSparesAMissingTarget`). By the code, so does a selector order that matches a restored earlier revision which no hold covers,
-and below feature level 6 an order by ids if that revision has no leaf marker above it. Writes of such a revision then get 503 after the release of the order.
+**Second fix.** The first one left four ways to destroy the held revision. See [held leaves](../held-leaves.md).
 
-A second order also destroys it if a second hold covers the restored revision, which has the held one's generation, and is then released. An independent test showed that on processes.
-It came with `selectPossiblyMissingKeys`, which spares each order with a held target the read of all unfinished orders. That read had delayed unrelated orders by seconds in any restored database, so the filter stays.
-Selecting the keys that a rule marks as missing would fix it, and was not tried. It has no expected failure.
+| Case | Cause | Fix | Test in `RestoredHoldTest` |
+|---|---|---|---|
+| `_purge` of the id | The refusal exempted a purge without an order id | The copies admit only the purge of the first retaining order | `purgeOfAMissingTargetIsForbiddenUntilItsHoldEnds` |
+| A second order, after the release of a hold on the restored revision | A filter, which spared it the read of all unfinished orders, ignored the targets that a rule marks as missing | The same. The refusal names that order, so the read and the filter are deleted | `secondOrderSparesAMissingTargetAfterTheReleaseOfAHoldOnItsRestoredConflict` |
+| A selector order that matches the restored revision | Its rule purged the match | The scan defers a match that another order retains | `selectorOrderThatMatchesTheRestoredRevisionRetainsAMissingTarget` |
+| A later selector rule, with two retaining orders | A restore tested only one of them | It tests all | `laterSelectorSparesAMissingTargetThatAFurtherOrderRetainsIntact` |
 
 The first version ignored the other orders in a promoted database, which a second independent test found.
 It also had one mark for a whole shard, which spared the erased matches of intact targets, and writes of a missing target without a leaf marker got 503 instead of 403.
@@ -31,5 +33,4 @@ It also had one mark for a whole shard, which spared the erased matches of intac
 **Tests.** `RestoredHoldTest.secondOrderSparesNoIntactTargetInTheShardOfAMissingOne`, `RestoredHoldTest.missingTargetWithoutALeafMarkerRefusesWritesAndFurtherPurges`,
 `RestoredHoldTest.secondOrderRetainsAMissingTargetAfterAPromotion`, `RestoredHoldTest.secondOrderSparesAMissingTargetUntilItsHoldEnds`, `RestoredHoldTest.secondOrderOmitsAnEarlierRevisionOfATargetThatWasNeverMissing` and `RepositoryBackupTest.laterOrderSparesTheVersionOfAMissingTargetUntilItsPurge`.
 
-**Cost.** The second selector order's receipt does not count the spared document, and the exemption also applies to its earlier revisions. In a restored database with holds, an order reads its deferred targets once more, and the unfinished receipts if one of them is reverted or not covered.
-At first every such order read those receipts, which made 1,500 orders of held documents five times slower.
+**Cost.** The second selector order's receipt does not count the spared document, and the exemption also applies to its earlier revisions. A `_purge` of several ids that gets this 403 may have purged the others.

@@ -13,10 +13,9 @@ and a restore reports no conflict for a leaf with such an ancestor. The hash is 
 
 **Cost,** from the encodings: 5 bytes in each such leaf, and about 12 in the registry entry of its purge.
 
-**Limits.** Trees from before 0.5.0 have no hash, and a backup whose history is stemmed above the device's oldest revision cannot be matched.
-No fix exists for either. The first registry entry equals that of an unrelated document. In the second case the backup and the purged tree share no revision, and the replication protocol carries nothing else.
-A hash of the root in every stemmed leaf would cover only a device that still has that root. The restore lists the document, and omits it unless the operator keeps it.
+**Second fix.** A backup whose history was stemmed above the device's root could not be matched. From feature level 7, stemming leaves a [hash of the root](../tree-markers.md) in the leaf. The restore also compares the root hash that a replicated tree already had.
 
-**Test.** `TimelinesTest.purgeOfAReplicatedRevisionIsNoConflictWithItsBackup`. `purgeOfAReplicatedRevisionIsNoConflictWithAStemmedBackup` is expected to fail.
+**What remains.** Trees from before 0.5.0, histories that were stemmed below level 7, and trees with a creation token or a kept root have no hash of their root. If the device lacks the root too, the backup and the purged tree share no revision,
+and the replication protocol carries nothing else. The restore lists the document, and omits it unless the operator keeps it.
 
-**Review.** Another model [sees a fix](../documented-bugs.md#rejected-arguments) for the case of a device that has the root, which is therefore open.
+**Tests.** `TimelinesTest.purgeOfAReplicatedRevisionIsNoConflictWithItsBackup` and `purgeOfAReplicatedRevisionIsNoConflictWithAStemmedBackup`.
