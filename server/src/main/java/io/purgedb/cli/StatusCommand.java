@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import tools.jackson.databind.JsonNode;
@@ -170,13 +171,17 @@ final class StatusCommand extends AdminCommand<ClusterStatus> {
       if (report == null) {
         table.addRow(node.id(), "off", "-", "all");
       } else if (!report.isActive()) {
-        table.addRow(node.id(), "awaits feature level 7", report.keyId(), "all");
+        table.addRow(node.id(), "awaits feature level 7", formatKeyId(report), "all");
       } else {
         String state = report.plaintextBytes() == 0 ? "complete" : "in progress";
-        table.addRow(node.id(), state, report.keyId(), formatBytes(report.plaintextBytes()));
+        table.addRow(node.id(), state, formatKeyId(report), formatBytes(report.plaintextBytes()));
       }
     }
     table.printRows();
+  }
+
+  private static String formatKeyId(EncryptionReport report) {
+    return Objects.requireNonNullElse(report.keyId(), "changing");
   }
 
   private static void printConditions(List<CopyReport> copies) {

@@ -44,6 +44,9 @@ public final class NodeEncryption implements AutoCloseable {
   /** The id of the wrapping key of all key files, or empty if encryption is off. */
   private volatile String keyId;
 
+  /** False while a failed write may have left a key file under a former wrapping key. */
+  private volatile boolean areKeysStored;
+
   /** Positive until the first measurement. */
   private volatile long plaintextFileBytes = 1;
 
@@ -103,6 +106,7 @@ public final class NodeEncryption implements AutoCloseable {
     if (keyId.isEmpty()) {
       return;
     }
+    areKeysStored = areAllStoredUnder(keyId);
     for (int index = 0; index < workers.size(); index++) {
       DirectoryEncryption encryption = workers.get(index);
       Worker worker = nodeWorkers.get(index);
@@ -112,7 +116,7 @@ public final class NodeEncryption implements AutoCloseable {
           .setEncryptionReporter(
               () ->
                   new EncryptionReport(
-                      keyId,
+                      areKeysStored ? keyId : null,
                       encryption.isEncrypting() && root.isEncrypting(),
                       worker.getStore().getPlaintextLogBytes()
                           + (includesFiles ? plaintextFileBytes : 0)));
@@ -150,7 +154,7 @@ public final class NodeEncryption implements AutoCloseable {
     List<WrappingKey> keys = source.readKeys();
     List<String> ids = keys.stream().map(WrappingKey::computeId).toList();
     synchronized (this) {
-      if (listDirectories().stream().allMatch(each -> each.isStoredUnder(keys.getFirst()))) {
+      if (areKeysStored && areAllStoredUnder(ids.getFirst())) {
         return;
       }
       // A rotation lists both keys. Any other change may be the key of another node or cluster.
@@ -159,12 +163,18 @@ public final class NodeEncryption implements AutoCloseable {
             "the key with id %s is in use, but the keys now have the ids %s. A start would fail"
                 .formatted(keyId, ids));
       }
+      areKeysStored = false;
       for (DirectoryEncryption directory : listDirectories()) {
         directory.replaceWrappingKey(keys.getFirst());
       }
       keyId = ids.getFirst();
+      areKeysStored = true;
     }
     LOGGER.info("The wrapping key is now the one with id {}", keyId);
+  }
+
+  private boolean areAllStoredUnder(String wrappingKeyId) {
+    return listDirectories().stream().allMatch(each -> each.isStoredUnder(wrappingKeyId));
   }
 
   private void repairKeyFiles() throws IOException {

@@ -107,7 +107,8 @@ final class EncryptionTest {
       String base64Key = Base64.getEncoder().encodeToString(HexFormat.of().parseHex(NEW_KEY));
       Files.writeString(
           cluster.getKeyFile(), "\uFEFF# current\r\n" + base64Key + " \r\n\r\n" + WRAPPING_KEY);
-      waitForEncryption(cluster, report -> report.path("key_id").asString().equals(getId(NEW_KEY)));
+      waitForEncryption(
+          cluster, report -> report.path("key_id").asString("").equals(getId(NEW_KEY)));
       cluster.getNode(0).close();
 
       Files.writeString(cluster.getKeyFile(), WRAPPING_KEY);

@@ -66,7 +66,8 @@ final class VaultKeyTest {
     String oldKeyId = readKeyId(node);
 
     storeKeys(NEW_KEY + "\n" + OLD_KEY);
-    Polling.waitUntil("the rotation", () -> readKeyId(node), id -> !id.equals(oldKeyId));
+    Polling.waitUntil(
+        "the rotation", () -> readKeyId(node), id -> !id.isEmpty() && !id.equals(oldKeyId));
     storeKeys(NEW_KEY);
     node.killProcess();
     cluster.restoreNodes();
@@ -92,7 +93,7 @@ final class VaultKeyTest {
     return node.sendUntilDefinite("GET", "/_cluster/status", null)
         .expectStatus(200)
         .requiredAt("/nodes/0/totals/encryption/key_id")
-        .stringValue();
+        .asString("");
   }
 
   private void storeKeys(String keys) {

@@ -96,10 +96,9 @@ public final class DirectoryEncryption {
     isKeyStored = true;
   }
 
-  /** Returns whether both copies of the key file were written under {@code expectedKey}. */
-  public synchronized boolean isStoredUnder(WrappingKey expectedKey) {
-    return isKeyStored
-        && Objects.requireNonNull(wrappingKey).computeId().equals(expectedKey.computeId());
+  /** Returns whether both copies of the key file were written under {@code wrappingKeyId}. */
+  public synchronized boolean isStoredUnder(String wrappingKeyId) {
+    return isKeyStored && Objects.requireNonNull(wrappingKey).computeId().equals(wrappingKeyId);
   }
 
   public boolean isEncrypting() {

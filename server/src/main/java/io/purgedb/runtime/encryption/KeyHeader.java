@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * with the same entry: a magic number (8 bytes), the two components (8 and 40), and their CRC-32C
  * (4).
  *
- * @param writerId identifies the process that created the key; no other may encrypt with it
+ * @param writerId identifies the process that created the key; no other may encrypt with it. In a
+ *     {@link PortableFile}, the id of the wrapping key
  */
 @SuppressWarnings("ArrayRecordComponent")
 record KeyHeader(long writerId, byte[] wrappedKey) {

@@ -72,7 +72,7 @@ final class KeyFileTest {
     disk.setCapacityBytes(disk.getUsedBytes());
     DirectoryEncryption encryption = openDirectory(OLD_KEY);
     encryption.storeKey();
-    assertThat(encryption.isStoredUnder(OLD_KEY)).isFalse();
+    assertThat(encryption.isStoredUnder(OLD_KEY.computeId())).isFalse();
 
     disk.cancelFaults();
     encryption.storeKey();
