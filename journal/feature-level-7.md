@@ -26,7 +26,7 @@ All ran on three nodes of one shared machine with a load average of 60 to 200, s
 | Run | Result |
 |---|---|
 | `bin/scenario upgrade` from builds of 0.5.0 and 0.6.0 | Both passed. The scenario had expected an unfinished selector order to fail, which is right only up to 0.4.0 |
-| `bin/scenario release-upgrade` from 0.6.0, with 20,000 documents and 300 requests/s: three upgrades, one rollback, the raise | All 49,934 requests to running nodes succeeded. No search of a known term failed or was wrong while indexes rebuilt, and all 36 orders ended as `erased` |
+| `bin/scenario release-upgrade` from 0.6.0, with 20,000 documents and 300 requests/s: three upgrades, one rollback, the raise | Two runs, at different commits: all 49,934 and 46,834 requests to running nodes succeeded. No search of a known term failed or was wrong while indexes rebuilt, and the 36 orders of each run ended as `erased`. Encryption was off |
 | A script, once: a primary of 0.7.0 at level 7 with a standby of 0.6.0, a promotion and a failback, with orders in each role | Every order ended as `erased`. Receipts that 0.6.0 finishes name no [consumer](receipt-holders.md) |
 
 The scenario `rolling-upgrade` goes to a patched build of the same source, so it proves the mechanism but no compatibility. So `bin/test` also runs `release-upgrade`, and builds 0.6.0 for it from the Git history.

@@ -16,4 +16,7 @@ With `max_pinned_size: 1TiB` the index was ready in 41 s. A node that was down f
 
 The rejected options were not built. **What remains:** a build that is slower than the writes to its copy still expires once the worker's budget is used, and it could not end anyway.
 
+**On processes,** once each: three nodes with two shared cores each, 1,100 empty databases, and one of 600,000 documents with 300 purges/s. With a node down for 35 s, 0.6.0 expired 16 checkpoints, and this fix none.
+The text index built within 6 s on both, which is too short to show the rebuild loop. The run with 3M documents was not repeated.
+
 **Tests.** `PinnedBytesTest` has one case for each cause in the simulator, and both fail without the fix.
