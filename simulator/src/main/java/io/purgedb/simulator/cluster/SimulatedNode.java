@@ -15,6 +15,7 @@ import io.purgedb.node.Worker;
 import io.purgedb.pipeline.EditPipeline;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.replication.copy.WitnessDirectory;
+import io.purgedb.runtime.encryption.MissingKeyException;
 import io.purgedb.runtime.io.Marker;
 import io.purgedb.simulator.cluster.Coverage.Event;
 import io.purgedb.storage.ShardStore;
@@ -389,7 +390,8 @@ public final class SimulatedNode {
     cluster.trace("halt", this, failure);
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof SimulatedFileSystem.InjectedIoException
-          || (cause instanceof ConfigException && hasUnmountedDirectory())) {
+          || ((cause instanceof ConfigException || cause instanceof MissingKeyException)
+              && hasUnmountedDirectory())) {
         return;
       }
     }
