@@ -69,6 +69,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Latency on data larger than the page cache](cold-data.md)
 - [Compression of documents](compression.md)
 - [Device writes: zeros, the disk queue and the commit rate](disk-writes.md)
+- [Encryption at rest](encryption.md)
 - [One flush for all workers](group-commit.md)
 - [The heap of the key table](key-table-size.md)
 - [Compaction of any segment](selective-compaction.md)

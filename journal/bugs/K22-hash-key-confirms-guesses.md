@@ -26,3 +26,5 @@ A second model checked both arguments, by reading, and found no small fix:
 **Test.** `OpenEditBugTest.registryAndHashKeyConfirmOnlyAPurgedId` has the expected failure for an id. Values, histories and old covers have no such test.
 
 **Review.** Another model [sees a fix](../documented-bugs.md#rejected-arguments) for the hash key, which is therefore open.
+
+**Since 0.7.0,** [encryption](../encryption.md) hides the hash key from whoever has only a data directory, or a backup that was written with `--key-file`. It stays open for unencrypted files, and for the holder of their keys.
