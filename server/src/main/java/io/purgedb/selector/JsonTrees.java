@@ -10,6 +10,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -51,6 +52,8 @@ public final class JsonTrees {
           JsonFactory.builder()
               .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
               .streamReadConstraints(UNLIMITED_LENGTHS)
+              // The threads that analyze documents would contend for the default pool.
+              .recyclerPool(JsonRecyclerPools.threadLocalPool())
               .build());
 
   private JsonTrees() {}
