@@ -87,6 +87,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Index format and speed](index-speed.md)
 - [JavaScript functions and views](javascript-and-views.md)
 - [JSON indexes](json-indexes.md)
+- [Pair terms and the segment version](pair-terms.md)
 - [Partition feeds](partition-feeds.md)
 - [Phrases](phrases.md)
 - [Fan-out queries](queries.md)
@@ -94,6 +95,8 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Positions and ranking](ranking.md)
 - [Searches on large indexes](search-at-scale.md)
 - [Search latency and cost](search-latency.md)
+- [The fixed cost of a search, and batches](search-batches.md)
+- [Value columns for sorts, ranges and facets](value-columns.md)
 
 ## Backup, restore and standby
 
