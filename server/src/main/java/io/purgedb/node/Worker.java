@@ -246,14 +246,19 @@ public final class Worker {
     return indexManager.close().thenCompose(_ -> store.close());
   }
 
-  /** Returns whether {@code copy} is, or once was, too large for the scan of a first order. */
-  private static boolean needsFieldIndex(DatabaseInfo database, ShardStore copy) {
+  /**
+   * Returns whether {@code copy} has the field index, or may build it because an order has named
+   * fields or a scan would take too long. A build must not take the disk reserve from purges.
+   */
+  private boolean needsFieldIndex(DatabaseInfo database, ShardStore copy) {
     long scanBytes = copy.getStatistics().liveBytes() + SCAN_BYTES_PER_KEY * copy.getOrdinalCount();
-    return scanBytes * database.getShardCount() > MAX_SCAN_BYTES
-        || copy.getPurgeLog().findCheckpoint(FIELD_INDEX_CONSUMER) != null;
+    return copy.getPurgeLog().findCheckpoint(FIELD_INDEX_CONSUMER) != null
+        || (store.hasSpaceForWrites()
+            && (scanBytes * database.getShardCount() > MAX_SCAN_BYTES
+                || !ErasureFields.listFields(database).pathHashes().isEmpty()));
   }
 
-  /** Adds the field index to the copies that have grown. Only busy ones can have. */
+  /** Adds the field index to the busy copies that have grown, or that lacked the space. */
   private void addFieldIndexes() {
     ClusterMetadata metadata = appliedMetadata;
     if (metadata == null || !store.hasSpaceForWrites()) {
@@ -298,7 +303,7 @@ public final class Worker {
       }
       indexManager.setFieldAnalyzer(
           copy,
-          (!fields.pathHashes().isEmpty() || needsFieldIndex(database, copy))
+          needsFieldIndex(database, copy)
               ? fieldAnalyzers.computeIfAbsent(
                   database.id(), _ -> new FieldAnalyzer(database.hashKey()))
               : null);
