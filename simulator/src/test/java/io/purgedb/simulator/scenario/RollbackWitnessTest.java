@@ -10,6 +10,7 @@ import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Obligation;
 import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedNode;
@@ -290,7 +291,9 @@ class RollbackWitnessTest {
   @SeededTest
   void rollbackAtTheInstantOfASavedPurgeIsDetected(long seed) {
     startWithWitnessFiles(seed);
-    scenario.saveEdit(scenario.first, createPurge(revision));
+    // With one phase and slow disks, the response would precede the write of the files.
+    holders.forEach(node -> node.getProcess().setMaxOffloadDelay(Duration.ofMillis(50)));
+    scenario.saveEdit(scenario.first, new Edit.PurgeAll(revision.request.edit.id()));
 
     holders.forEach(node -> node.witnessDisk.losePower(0));
     rollBackHolders();
