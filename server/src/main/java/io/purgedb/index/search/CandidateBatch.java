@@ -132,7 +132,9 @@ final class CandidateBatch {
   /** Visits groups of doubling size by descending score, because the first may exclude the rest. */
   private void visitBest(RankedPart part, int count) throws IOException {
     int remainingCount = retainCompetitive(part, count, 0);
-    for (long groupSize = limit; remainingCount > 0; groupSize *= 2) {
+    // The best documents often fail a verification, and each group reads the positions again.
+    long firstGroupSize = part.needsVerification ? numbers.length : limit;
+    for (long groupSize = firstGroupSize; remainingCount > 0; groupSize *= 2) {
       double minScore = 0;
       if (remainingCount > 2 * groupSize) {
         double[] sorted = Arrays.copyOf(scores, remainingCount);

@@ -252,6 +252,7 @@ final class HitCollector {
           new RankedPart(
               counted.part,
               counted.documents,
+              counted.documents.getSize() > counted.certain.getSize(),
               new ScoredLists(counted.part, weights, leadClause, isLeadRequired),
               number -> visitDocument(counted, number)));
     }

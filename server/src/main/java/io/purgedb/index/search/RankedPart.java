@@ -13,6 +13,9 @@ final class RankedPart {
   /** A superset of the matches. */
   final DocumentSet documents;
 
+  /** Whether some of {@link #documents} may not match. */
+  final boolean needsVerification;
+
   final ScoredLists lists;
 
   /** Is false if the query has no scored clause, so that each match has the score 1. */
@@ -30,12 +33,14 @@ final class RankedPart {
   RankedPart(
       PartMatches part,
       DocumentSet documents,
+      boolean needsVerification,
       ScoredLists lists,
       DocumentSet.MemberVisitor visitor) {
     this.lengthCodes = part.lengthCodes;
     this.keyPrefixes = part.keyPrefixes;
     this.hasScores = part.scoredMatches.length > 0;
     this.documents = documents;
+    this.needsVerification = needsVerification;
     this.lists = lists;
     this.visitor = visitor;
   }
