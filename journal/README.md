@@ -93,6 +93,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Fan-out queries](queries.md)
 - [Query routing](query-routing.md)
 - [Positions and ranking](ranking.md)
+- [Score bounds, bitmaps and the execution of a search](search-execution.md)
 - [Searches on large indexes](search-at-scale.md)
 - [Search latency and cost](search-latency.md)
 - [The fixed cost of a search, and batches](search-batches.md)
