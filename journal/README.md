@@ -44,6 +44,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [One declaration for the properties of a database](database-properties.md)
 - [Forwarded and hedged reads](forwarded-reads.md)
 - [Searches during a heal, and the rebuild of a node](heal-and-rebuild.md)
+- [Rebuilds and moves by stored records](record-transfer.md)
 - [Nodes that return after they were declared lost](lost-nodes.md)
 - [Two copies that lost saved state](lost-state.md)
 - [Documents with many conflicts or covers](many-conflicts.md)
