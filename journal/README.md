@@ -95,6 +95,9 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Query routing](query-routing.md)
 - [Positions and ranking](ranking.md)
 - [Score bounds, bitmaps and the execution of a search](search-execution.md)
+- [Searches as clinicians type them](clinical-search.md)
+- [An oracle and a second engine check the searches](search-checks.md)
+- [One read of a record for all indexes](shared-index-reads.md)
 - [Searches on large indexes](search-at-scale.md)
 - [Search latency and cost](search-latency.md)
 - [The fixed cost of a search, and batches](search-batches.md)
