@@ -35,3 +35,40 @@ CPU in ms on 300,000 documents in one shard, on a busy machine, beside Lucene's 
 | `phrase` | 1.2 | 0.93 | 4.3 |
 
 Lucene has a dictionary for each field, so a fuzzy name searches 20,000 words there, and the words of all fields here.
+
+## Release 0.6.0 and `1e72953f`
+
+One node with one worker on six cores of a guest with 32 AMD EPYC vCPUs, beside two clusters on the other cores. Three alternating runs, with steal times from 0 to 12%. No answer was wrong. The values are medians of CPU in ms.
+
+```sh
+bin/measure-search CHECKOUT DATA_DIRECTORY --lucene-dir lucene --documents 500000 --warmup 12 --min-time 0.45 --queries 50
+```
+
+**The warm-up was too short.** The server's figures include its compiler: a unique term took 1.0 ms, against 0.33 in the runs above, and runs differ by up to a factor of three. Only large ratios mean anything.
+
+| Class | 0.6.0 | `1e72953f` | Lucene, by default | Lucene, with the count of `1e72953f` |
+|---|--:|--:|--:|--:|
+| `unique` | 2.0 | 1.0 | 0.015 | 0.012 |
+| `word` | 3.9 | 1.7 | 0.19 | 0.30 |
+| `and` | 3.9 | 2.5 | 0.67 | 0.70 |
+| `or` | 9.2 | 3.8 | 0.77 | 1.2 |
+| `long_or` | 53 | 12 | 4.8 | 7.3 |
+| `not` | 3.8 | 3.6 | 0.47 | 0.74 |
+| `code` | 4.2 | 2.5 | 0.67 | 3.9 |
+| `date` | 2.8 | 2.5 | 0.37 | 0.38 |
+| `phrase` | 5.5 | 3.6 | 6.0 | 9.8 |
+| `long_phrase` | 6.0 | 3.4 | 4.4 | 5.4 |
+| `unspaced` | 5.6 | 6.3 | 3.2 | 4.1 |
+| `prefix_3` | 4.6 | 3.5 | 0.34 | 0.96 |
+| `prefix_5` | 3.3 | 2.5 | 0.12 | 0.31 |
+| `fuzzy_1` | 17 | 7.3 | 0.38 | 1.2 |
+| `fuzzy_2` | 51 | 25 | 2.5 | 17 |
+| `field_filter` | 2.3 | 2.1 | 0.95 | 1.2 |
+| `range_filter` | 6.5 | 3.1 | 0.80 | 0.95 |
+| `range` | 6.6 | 2.3 | 0.18 | 0.19 |
+| `sort` | 21 | 2.4 | 0.51 | 0.71 |
+| `counts` | 20 | 7.2 | 1.6 | 1.5 |
+| `ranges` | 38 | 12 | 2.8 | 2.7 |
+
+The target of half of Lucene's time is not shown. Fuzzy terms and facets miss it by far more than the compiler explains. Part of that may be the documents that are still in the memory buffer, which Lucene's committed index lacks; that was not separated.
+A run at 4M documents, with a warm-up of a minute on an idle machine, is still needed.

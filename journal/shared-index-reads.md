@@ -63,3 +63,19 @@ In a profile of those builds, reads and decompression were 15%, and `JsonAnalyze
 
 - 21% was contention for Jackson's shared pool of buffers. With a pool for each thread, twenty indexes on 200,000 documents took 64 s of CPU instead of 86 (one run each; the latter under the profiler).
 - 20% is Jackson decoding the whole document into a `String`, which it does when names are not canonicalized. A scan of the bytes for the needed members, once for all indexes of a batch, is the next step.
+
+## CPU per request
+
+Release 0.6.0 and `1e72953f`, which also has the new search engine and encrypts its files, ran alternately. Each workload had three nodes of 2 workers and its generator on 13 of 32 AMD EPYC vCPUs, and both ran at once. No request failed, and no answer was wrong.
+
+```sh
+WORKLOAD=clinical DOCUMENTS=500000 WORKERS=2 CONNECTIONS=1024 bin/measure-workload CHECKOUT OUTPUT_DIRECTORY closed:closed:25:12
+```
+
+| µs for each request (steal time, %) | 0.6.0 | `1e72953f` |
+|---|---|---|
+| `plain` | 202 (11), 143 (2), 169 (8) | 215 (9), 172 (2), 158 (0) |
+| `clinical` | 229 (12), 170 (4), 186 (8) | 221 (10), 163 (0), 179 (0) |
+
+**A fifth less for `clinical` is missed:** the medians differ by 4%. No more for `plain` is not shown: its median rose by 2%, and by 7 and 20% in the two pairs with similar steal time.
+The runs of 0.6.0 had more steal time, which favors the new version. With 500,000 documents, searches are a smaller part of a request than with the target's million.
