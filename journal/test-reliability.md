@@ -35,3 +35,9 @@ The suite took 23 min 45 s again: 5:39 for `server`, 0:32 for `bench`, 3:35 for 
 | Overlap the system tests with the tests of `server` too | Up to 3:50, calculated | Rejected: both have real timeouts, and the conformance tests already run then |
 
 The two threads were also tried with an empty local Maven repository, where they download the same plugins at once.
+
+## With 0.7.0
+
+One run on 32 cores took over 31 minutes: 9 for the static analysis and `server`, and the rest for the system tests, of which `faults` took 1,121 s instead of 633 to 732.
+Whether the cause is the machine, the encrypted nodes or the search of their files is not known. The simulator's tests overlapped its first 12 minutes, at a load of 50.
+The static analysis of all modules takes 100 s with the optimizing compiler and two Maven threads, against 169 s with the first tier and one (one run each), so `bin/test` uses that from 16 cores.
