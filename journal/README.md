@@ -183,3 +183,4 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Sixty nodes with 0.5.0, on data larger than the page cache](sixty-nodes-0.5.0.md)
 - [The targets of 0.3.0](targets-0.3.0.md)
 - [Where the time goes on sixty nodes with 400M documents](where-the-time-goes.md)
+- [The CPU of a search on a node with 20M documents](search-at-density.md)
