@@ -1,7 +1,7 @@
 package io.purgedb.accesslog;
 
-import io.purgedb.coordinator.admin.AdminJson;
-import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.admin.AdminJson;
+import io.purgedb.admin.WorkerParts;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;

@@ -1,6 +1,6 @@
 package io.purgedb.cli;
 
-import io.purgedb.coordinator.admin.AcceptedLoss;
+import io.purgedb.admin.AcceptedLoss;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

@@ -1,6 +1,6 @@
 package io.purgedb.cli;
 
-import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.admin.AdminJson;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -2,10 +2,10 @@ package io.purgedb.cli;
 
 import static io.purgedb.http.backup.BackupProtocol.encodeBody;
 
+import io.purgedb.backup.RuleBatch;
+import io.purgedb.backup.ScannedRules;
 import io.purgedb.cli.BackupFile.FrameType;
-import io.purgedb.coordinator.backup.RuleBatch;
-import io.purgedb.coordinator.backup.ScannedRules;
-import io.purgedb.coordinator.erasure.RestoredOrders;
+import io.purgedb.erasure.RestoredOrders;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Covers;

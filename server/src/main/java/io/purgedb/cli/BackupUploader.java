@@ -5,9 +5,9 @@ import static io.purgedb.http.backup.BackupProtocol.encodeBody;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
-import io.purgedb.coordinator.admin.AdminJson;
-import io.purgedb.coordinator.backup.RestoreService;
-import io.purgedb.coordinator.backup.RuleBatch;
+import io.purgedb.admin.AdminJson;
+import io.purgedb.backup.RestoreService;
+import io.purgedb.backup.RuleBatch;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;

@@ -4,11 +4,11 @@ import static io.purgedb.cli.TextTable.formatBytes;
 import static io.purgedb.cli.TextTable.formatCount;
 import static io.purgedb.cli.TextTable.formatSeconds;
 
-import io.purgedb.coordinator.admin.AdminJson;
-import io.purgedb.coordinator.admin.CheckpointFilter;
-import io.purgedb.coordinator.admin.CheckpointListing;
-import io.purgedb.coordinator.admin.CheckpointReport;
-import io.purgedb.coordinator.admin.ExpiryResult;
+import io.purgedb.admin.AdminJson;
+import io.purgedb.admin.CheckpointFilter;
+import io.purgedb.admin.CheckpointListing;
+import io.purgedb.admin.CheckpointReport;
+import io.purgedb.admin.ExpiryResult;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;

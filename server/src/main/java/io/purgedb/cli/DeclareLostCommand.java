@@ -1,6 +1,6 @@
 package io.purgedb.cli;
 
-import io.purgedb.coordinator.admin.LossResult;
+import io.purgedb.admin.LossResult;
 import io.purgedb.node.ConfigException;
 import java.io.IOException;
 import java.util.Map;

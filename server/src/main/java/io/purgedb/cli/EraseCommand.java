@@ -1,9 +1,9 @@
 package io.purgedb.cli;
 
-import io.purgedb.coordinator.admin.AdminJson;
-import io.purgedb.coordinator.erasure.ErasureService.DryRun;
-import io.purgedb.coordinator.erasure.Obligation;
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.admin.AdminJson;
+import io.purgedb.erasure.ErasureService.DryRun;
+import io.purgedb.erasure.Obligation;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.http.Json;
 import io.purgedb.http.erasure.ErasureRoutes;
 import io.purgedb.node.ConfigException;

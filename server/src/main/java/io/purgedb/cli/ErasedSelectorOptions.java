@@ -1,7 +1,7 @@
 package io.purgedb.cli;
 
-import io.purgedb.coordinator.erasure.RestoredOrders.ErasedSelector;
 import io.purgedb.coordinator.proof.DigestKey;
+import io.purgedb.erasure.RestoredOrders.ErasedSelector;
 import io.purgedb.model.Partition;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;

@@ -1,7 +1,7 @@
 package io.purgedb.cli;
 
+import io.purgedb.backup.AuditedOrders;
 import io.purgedb.cluster.RepositoryProperties;
-import io.purgedb.coordinator.backup.AuditedOrders;
 import io.purgedb.http.backup.BackupProtocol.Header;
 import io.purgedb.runtime.encryption.WrappingKey;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.purgedb.cli;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
-import io.purgedb.coordinator.erasure.IdPadding;
+import io.purgedb.erasure.IdPadding;
 import io.purgedb.node.ConfigException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;

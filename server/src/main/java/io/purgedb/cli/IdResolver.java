@@ -3,7 +3,7 @@ package io.purgedb.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cli.IdListFile.Entry;
-import io.purgedb.coordinator.erasure.IdPadding;
+import io.purgedb.erasure.IdPadding;
 import io.purgedb.http.Json;
 import io.purgedb.http.document.DocumentIds;
 import io.purgedb.model.DatabaseException;

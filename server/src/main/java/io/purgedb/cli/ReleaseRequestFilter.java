@@ -1,6 +1,6 @@
 package io.purgedb.cli;
 
-import io.purgedb.coordinator.erasure.RestoredOrders;
+import io.purgedb.erasure.RestoredOrders;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import java.util.HashSet;

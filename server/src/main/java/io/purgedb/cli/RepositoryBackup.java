@@ -1,7 +1,7 @@
 package io.purgedb.cli;
 
+import io.purgedb.backup.ScannedRules;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.backup.ScannedRules;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.http.erasure.RepositoryRoutes;
 import io.purgedb.model.Document;

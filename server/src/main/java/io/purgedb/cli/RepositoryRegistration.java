@@ -1,7 +1,7 @@
 package io.purgedb.cli;
 
+import io.purgedb.admin.AdminJson;
 import io.purgedb.cluster.RepositoryProperties;
-import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.http.erasure.RepositoryRoutes;
 import io.purgedb.repository.Manifest;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.purgedb.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.purgedb.coordinator.backup.RestoreService;
+import io.purgedb.backup.RestoreService;
 import io.purgedb.http.Json;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.replication.quorum.UnresolvedDocument;

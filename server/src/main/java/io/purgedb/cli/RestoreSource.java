@@ -1,8 +1,8 @@
 package io.purgedb.cli;
 
+import io.purgedb.backup.RuleBatch;
 import io.purgedb.cli.BackupUploader.Part;
-import io.purgedb.coordinator.backup.RuleBatch;
-import io.purgedb.coordinator.erasure.RestoredOrders;
+import io.purgedb.erasure.RestoredOrders;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;

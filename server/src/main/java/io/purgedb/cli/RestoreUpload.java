@@ -1,8 +1,8 @@
 package io.purgedb.cli;
 
+import io.purgedb.admin.AdminJson;
 import io.purgedb.cluster.lifecycle.RestorePhase;
-import io.purgedb.coordinator.admin.AdminJson;
-import io.purgedb.coordinator.erasure.RestoredOrders.ErasedSelector;
+import io.purgedb.erasure.RestoredOrders.ErasedSelector;
 import io.purgedb.http.Json;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Partition;

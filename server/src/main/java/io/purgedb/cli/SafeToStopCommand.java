@@ -1,6 +1,6 @@
 package io.purgedb.cli;
 
-import io.purgedb.coordinator.admin.StopSafety;
+import io.purgedb.admin.StopSafety;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

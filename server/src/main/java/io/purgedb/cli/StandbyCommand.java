@@ -1,9 +1,9 @@
 package io.purgedb.cli;
 
-import io.purgedb.coordinator.admin.AdminJson;
-import io.purgedb.coordinator.standby.LinkStatus;
+import io.purgedb.admin.AdminJson;
 import io.purgedb.http.backup.StandbyRoutes;
 import io.purgedb.node.ConfigException;
+import io.purgedb.standby.LinkStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -2,10 +2,10 @@ package io.purgedb.cli;
 
 import static io.purgedb.cli.TextTable.formatCount;
 
+import io.purgedb.admin.AdminJson;
+import io.purgedb.admin.ClusterStatus;
+import io.purgedb.admin.VerifyResult;
 import io.purgedb.cluster.lifecycle.DatabaseState;
-import io.purgedb.coordinator.admin.AdminJson;
-import io.purgedb.coordinator.admin.ClusterStatus;
-import io.purgedb.coordinator.admin.VerifyResult;
 import io.purgedb.node.ConfigException;
 import io.purgedb.node.NodeConfig;
 import io.purgedb.runtime.Futures;

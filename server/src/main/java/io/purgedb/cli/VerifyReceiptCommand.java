@@ -1,8 +1,8 @@
 package io.purgedb.cli;
 
-import io.purgedb.coordinator.erasure.IdPadding;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.proof.ReceiptSigner;
+import io.purgedb.erasure.IdPadding;
 import io.purgedb.http.Json;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.node.ConfigException;

@@ -2,10 +2,10 @@ package io.purgedb.metrics;
 
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.purgedb.admin.AdminJson;
 import io.purgedb.cluster.load.ClusterLoad;
 import io.purgedb.cluster.load.LoadReport;
 import io.purgedb.cluster.load.LoadReport.Resource;
-import io.purgedb.coordinator.admin.AdminJson;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleBiFunction;
 

@@ -2,10 +2,10 @@ package io.purgedb.node;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.purgedb.coordinator.standby.PeerCluster;
 import io.purgedb.http.Json;
 import io.purgedb.http.backup.StandbyRoutes;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.standby.PeerCluster;
 import java.io.File;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -1,7 +1,7 @@
 package io.purgedb.node;
 
 import io.purgedb.accesslog.AccessLogWriter;
-import io.purgedb.coordinator.admin.EncryptionReport;
+import io.purgedb.admin.EncryptionReport;
 import io.purgedb.runtime.encryption.DirectoryEncryption;
 import io.purgedb.runtime.encryption.MissingKeyException;
 import io.purgedb.runtime.encryption.WrappingKey;

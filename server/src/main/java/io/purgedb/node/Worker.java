@@ -1,20 +1,20 @@
 package io.purgedb.node;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.purgedb.admin.AdminWorker;
+import io.purgedb.admin.WorkerParts;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.StoreIdentity;
-import io.purgedb.coordinator.admin.AdminWorker;
-import io.purgedb.coordinator.admin.WorkerParts;
-import io.purgedb.coordinator.erasure.ErasureFields;
-import io.purgedb.coordinator.erasure.ErasureWorker;
 import io.purgedb.coordinator.fanout.QueryWorker;
 import io.purgedb.coordinator.feed.ConsumerCheckpoints;
 import io.purgedb.coordinator.feed.ConsumerMoveGuard;
 import io.purgedb.coordinator.feed.FeedSource;
 import io.purgedb.coordinator.job.JobRunner;
+import io.purgedb.erasure.ErasureFields;
+import io.purgedb.erasure.ErasureWorker;
 import io.purgedb.index.IndexManager;
 import io.purgedb.index.analysis.FieldAnalyzer;
 import io.purgedb.index.feed.IndexCheckpoint;

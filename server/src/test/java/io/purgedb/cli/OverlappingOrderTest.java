@@ -2,10 +2,10 @@ package io.purgedb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.backup.RuleBatch;
 import io.purgedb.cli.BackupFile.Frame;
-import io.purgedb.coordinator.backup.RuleBatch;
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.erasure.ErasureService;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Covers;
 import io.purgedb.model.Document;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.purgedb.cluster.lifecycle.LinkPhase;
-import io.purgedb.coordinator.standby.LinkStatus;
 import io.purgedb.http.backup.StandbyRoutes.StatusList;
+import io.purgedb.standby.LinkStatus;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

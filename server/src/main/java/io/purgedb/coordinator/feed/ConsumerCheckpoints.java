@@ -1,7 +1,7 @@
 package io.purgedb.coordinator.feed;
 
+import io.purgedb.admin.AdminJson;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;

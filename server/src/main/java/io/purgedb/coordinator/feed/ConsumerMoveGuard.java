@@ -3,11 +3,11 @@ package io.purgedb.coordinator.feed;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.purgedb.admin.AdminJson;
+import io.purgedb.admin.WorkerParts;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.Move;
-import io.purgedb.coordinator.admin.AdminJson;
-import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.sync.MoveDriver;

@@ -1,7 +1,7 @@
 package io.purgedb.coordinator.feed;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.admin.AdminJson;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.MethodId;

@@ -3,7 +3,7 @@ package io.purgedb.coordinator.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.admin.WorkerParts;
 import io.purgedb.coordinator.feed.FeedProtocol.Page;
 import io.purgedb.coordinator.feed.FeedProtocol.Position;
 import io.purgedb.coordinator.feed.FeedProtocol.Request;

@@ -2,12 +2,12 @@ package io.purgedb.coordinator.feed;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.admin.WorkerParts;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.ConsumerMirrors;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
-import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.coordinator.feed.FeedProtocol.Page;
 import io.purgedb.coordinator.feed.FeedProtocol.Position;
 import io.purgedb.coordinator.feed.FeedProtocol.Status;

@@ -2,9 +2,9 @@ package io.purgedb.coordinator.job;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.admin.AdminJson;
+import io.purgedb.admin.WorkerParts;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.admin.AdminJson;
-import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;

@@ -2,7 +2,7 @@ package io.purgedb.coordinator.job;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.admin.WorkerParts;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import java.util.HashMap;

@@ -2,8 +2,8 @@ package io.purgedb.coordinator.job;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.admin.AdminJson;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;

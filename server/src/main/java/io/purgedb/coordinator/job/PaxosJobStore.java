@@ -1,7 +1,7 @@
 package io.purgedb.coordinator.job;
 
+import io.purgedb.admin.AdminJson;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.DatabaseException;
 import java.util.Comparator;

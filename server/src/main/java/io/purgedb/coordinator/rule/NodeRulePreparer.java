@@ -1,6 +1,6 @@
 package io.purgedb.coordinator.rule;
 
-import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.admin.WorkerParts;
 import io.purgedb.model.ShardId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

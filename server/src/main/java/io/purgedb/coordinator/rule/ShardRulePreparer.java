@@ -2,8 +2,8 @@ package io.purgedb.coordinator.rule;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.admin.WorkerParts;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.coordinator.fanout.ShardRouter;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.RuleId;

@@ -1,8 +1,8 @@
 package io.purgedb.http.admin;
 
-import io.purgedb.coordinator.admin.ClusterReport;
-import io.purgedb.coordinator.admin.WorkerReport;
-import io.purgedb.coordinator.admin.WorkerReport.Task;
+import io.purgedb.admin.ClusterReport;
+import io.purgedb.admin.WorkerReport;
+import io.purgedb.admin.WorkerReport.Task;
 import io.purgedb.runtime.scheduler.RunningQueries;
 import java.time.Instant;
 import java.util.ArrayList;

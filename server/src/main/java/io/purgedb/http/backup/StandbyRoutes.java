@@ -1,10 +1,7 @@
 package io.purgedb.http.backup;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.purgedb.coordinator.admin.AdminJson;
-import io.purgedb.coordinator.standby.LinkStatus;
-import io.purgedb.coordinator.standby.Resolution;
-import io.purgedb.coordinator.standby.StandbyService;
+import io.purgedb.admin.AdminJson;
 import io.purgedb.http.Access;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
@@ -12,6 +9,9 @@ import io.purgedb.http.Route;
 import io.purgedb.http.RouteTable;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.selector.JsonTrees;
+import io.purgedb.standby.LinkStatus;
+import io.purgedb.standby.Resolution;
+import io.purgedb.standby.StandbyService;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.List;

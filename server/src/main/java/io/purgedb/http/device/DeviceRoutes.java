@@ -1,7 +1,7 @@
 package io.purgedb.http.device;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.query.RuleMatchReader;

@@ -3,7 +3,7 @@ package io.purgedb.http.erasure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.erasure.ErasureService;
 import io.purgedb.http.Json;
 import io.purgedb.http.Request;
 import io.purgedb.http.auth.Permission;

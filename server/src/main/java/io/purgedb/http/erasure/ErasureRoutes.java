@@ -1,13 +1,13 @@
 package io.purgedb.http.erasure;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.admin.AdminJson;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.admin.AdminJson;
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.Receipt;
-import io.purgedb.coordinator.erasure.ReceiptFilter;
-import io.purgedb.coordinator.erasure.RepeatedWriteDetector;
 import io.purgedb.coordinator.proof.ReceiptSigner;
+import io.purgedb.erasure.ErasureService;
+import io.purgedb.erasure.Receipt;
+import io.purgedb.erasure.ReceiptFilter;
+import io.purgedb.erasure.RepeatedWriteDetector;
 import io.purgedb.http.Access;
 import io.purgedb.http.AuditLog;
 import io.purgedb.http.Json;

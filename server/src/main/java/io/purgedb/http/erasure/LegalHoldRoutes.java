@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.erasure.LegalHoldService;
+import io.purgedb.erasure.LegalHoldService;
 import io.purgedb.http.Access;
 import io.purgedb.http.AuditLog;
 import io.purgedb.http.Json;

@@ -2,12 +2,12 @@ package io.purgedb.http.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.admin.AdminJson;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.RepositoryProperties;
-import io.purgedb.coordinator.admin.AdminJson;
-import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.proof.ReceiptSigner;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.http.device.DeviceRegistry;
 import io.purgedb.model.Partition;
 import io.purgedb.runtime.EventLoop;

@@ -3,9 +3,9 @@ package io.purgedb.http.erasure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.Receipt;
-import io.purgedb.coordinator.erasure.RepeatedWriteDetector;
+import io.purgedb.erasure.ErasureService;
+import io.purgedb.erasure.Receipt;
+import io.purgedb.erasure.RepeatedWriteDetector;
 import io.purgedb.http.Request;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.RuleId;

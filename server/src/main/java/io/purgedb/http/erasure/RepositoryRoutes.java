@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.admin.AdminJson;
 import io.purgedb.cluster.AcceptedLosses;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.LinkRules;
@@ -12,7 +13,6 @@ import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RepositoryProperties;
 import io.purgedb.cluster.RepositoryProperties.Repository;
 import io.purgedb.cluster.lifecycle.DatabaseState;
-import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.http.Access;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;

@@ -1,7 +1,7 @@
 package io.purgedb.migration.suppression;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.admin.AdminJson;
 import io.purgedb.model.Document;
 import io.purgedb.rule.JsonHasher;
 import java.util.Optional;

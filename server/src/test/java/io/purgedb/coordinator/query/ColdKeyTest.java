@@ -4,7 +4,7 @@ import static io.purgedb.coordinator.query.QueryCluster.createIds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.coordinator.admin.VerifyResult;
+import io.purgedb.admin.VerifyResult;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Covers;
 import io.purgedb.model.Document;

@@ -2,11 +2,11 @@ package io.purgedb.coordinator.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.purgedb.admin.AdminService;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.MetadataCommand;
-import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.document.ChunkService;
 import io.purgedb.coordinator.document.DocumentCoordinator;

@@ -2,8 +2,8 @@ package io.purgedb.coordinator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.coordinator.admin.AdminService;
-import io.purgedb.coordinator.admin.ClusterStatus;
+import io.purgedb.admin.AdminService;
+import io.purgedb.admin.ClusterStatus;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.find.FindReader;
 import io.purgedb.coordinator.find.FindRequest;
 import io.purgedb.coordinator.find.RowSpool;
 import io.purgedb.coordinator.query.QueryCluster;
+import io.purgedb.erasure.ErasureService;
 import io.purgedb.http.Json;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.SimulatedClient;

@@ -2,8 +2,8 @@ package io.purgedb.simulator.check;
 
 import static java.util.Objects.requireNonNull;
 
-import io.purgedb.coordinator.admin.ClusterStatus;
-import io.purgedb.coordinator.admin.StopSafety;
+import io.purgedb.admin.ClusterStatus;
+import io.purgedb.admin.StopSafety;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.replication.copy.CopyStatus;

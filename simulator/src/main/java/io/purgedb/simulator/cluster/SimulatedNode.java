@@ -2,8 +2,8 @@ package io.purgedb.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.purgedb.admin.AdminService;
 import io.purgedb.cluster.ClusterMetadata;
-import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentService;

@@ -2,8 +2,8 @@ package io.purgedb.simulator.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.purgedb.coordinator.admin.VerifyResult;
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.admin.VerifyResult;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;

@@ -4,9 +4,9 @@ import static io.purgedb.simulator.history.History.NEVER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.Receipt;
-import io.purgedb.coordinator.erasure.ReceiptFilter;
+import io.purgedb.erasure.ErasureService;
+import io.purgedb.erasure.Receipt;
+import io.purgedb.erasure.ReceiptFilter;
 import io.purgedb.node.Worker;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.Coverage.Event;

@@ -3,7 +3,7 @@ package io.purgedb.simulator.erasure;
 import static io.purgedb.simulator.history.History.NEVER;
 import static java.util.Objects.requireNonNull;
 
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.RuleId;

@@ -1,7 +1,7 @@
 package io.purgedb.simulator.erasure;
 
-import io.purgedb.coordinator.erasure.ErasureFields;
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.erasure.ErasureFields;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
 import io.purgedb.replication.copy.CopyRules;

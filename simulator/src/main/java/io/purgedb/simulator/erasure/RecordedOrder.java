@@ -2,7 +2,7 @@ package io.purgedb.simulator.erasure;
 
 import static io.purgedb.simulator.history.History.NEVER;
 
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.erasure.Receipt;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.purgedb.simulator.hold;
 
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.model.Document;
 import io.purgedb.runtime.Futures;
 import io.purgedb.simulator.cluster.CachedMetadata;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.LegalHoldService;
-import io.purgedb.coordinator.erasure.Receipt;
-import io.purgedb.coordinator.erasure.ReceiptFilter;
+import io.purgedb.erasure.ErasureService;
+import io.purgedb.erasure.LegalHoldService;
+import io.purgedb.erasure.Receipt;
+import io.purgedb.erasure.ReceiptFilter;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;

@@ -22,9 +22,7 @@ final class HoldMutations {
               "ORDER_IGNORES_HOLD_VERSION",
               "LegalHoldTest#orderDefersTheMatchesOfCopiesThatLackAHold",
               new Patch(
-                  "coordinator/erasure/BatchPreparer",
-                  "match.deferIfPossiblyHeld(holdVersion)",
-                  "match")),
+                  "erasure/BatchPreparer", "match.deferIfPossiblyHeld(holdVersion)", "match")),
           new SourceMutation(
               "RULE_DROPS_DEFERRED_TARGET",
               "LegalHoldTest#restoreIntoANewClusterKeepsTheHoldsAndTheRetainedTargets",

@@ -11,14 +11,14 @@ final class OrderMutations {
               "ENFORCE_WITHOUT_PREPARE",
               "OrderProtocolTest#matchThatIsSavedAfterTheScanIsACountedTarget",
               new Patch(
-                  "coordinator/erasure/DatabaseScan",
+                  "erasure/DatabaseScan",
                   "scan.prepareRules(selectRuleIds.apply(scan))",
                   "completedFuture(scan.getResult())")),
           new SourceMutation(
               "CONCURRENT_BATCHES",
               "OrderProtocolTest#secondOwnerDecidesTheOpenBatchBeforeItPreparesAnother",
               new Patch(
-                  "coordinator/erasure/BatchService",
+                  "erasure/BatchService",
                   "records.computeDatabaseInstance()",
                   "worker.rpc().getLocalNodeId()")),
           new SourceMutation(
@@ -42,7 +42,7 @@ final class OrderMutations {
           new SourceMutation(
               "ID_ORDER_NAMES_NO_RULE",
               "OrderProtocolTest#orderByIdsRefusesItsIdsUntilItIsReleased",
-              new Patch("coordinator/erasure/Target", "key, orderId)", "key, null)")),
+              new Patch("erasure/Target", "key, orderId)", "key, null)")),
           new SourceMutation(
               "REMOVED_VALUE_ERASES_HISTORY",
               "FieldIndexTest#orderErasesEveryKindOfMatchWithoutALogRewrite",
@@ -65,8 +65,7 @@ final class OrderMutations {
           new SourceMutation(
               "SELECTOR_ERASED_BEFORE_ENFORCEMENT",
               "LateWriteTest#leavesOnlyOrderDropsAnUnsavedMatchAndErasesItsSelector",
-              new Patch(
-                  "coordinator/erasure/RuleEnforcer", "failure == null && isComplete", "true")));
+              new Patch("erasure/RuleEnforcer", "failure == null && isComplete", "true")));
 
   private OrderMutations() {}
 }

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.Obligation;
-import io.purgedb.coordinator.erasure.Receipt;
-import io.purgedb.coordinator.erasure.Receipt.State;
-import io.purgedb.coordinator.erasure.ReceiptFilter;
+import io.purgedb.erasure.ErasureService;
+import io.purgedb.erasure.Obligation;
+import io.purgedb.erasure.Receipt;
+import io.purgedb.erasure.Receipt.State;
+import io.purgedb.erasure.ReceiptFilter;
 import io.purgedb.runtime.Futures;
 import io.purgedb.selector.Selector;
 import java.time.Duration;

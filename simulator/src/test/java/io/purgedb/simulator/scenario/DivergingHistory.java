@@ -3,8 +3,8 @@ package io.purgedb.simulator.scenario;
 import static io.purgedb.simulator.scenario.StandbyFixture.selectBody;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.erasure.ErasureService;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;

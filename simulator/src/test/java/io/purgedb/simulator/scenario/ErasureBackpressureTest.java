@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.document.WriteRouting;
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;

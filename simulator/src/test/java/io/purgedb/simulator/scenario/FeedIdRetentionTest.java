@@ -6,9 +6,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.document.DocumentService;
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.Receipt;
-import io.purgedb.coordinator.erasure.ReceiptFilter;
+import io.purgedb.erasure.ErasureService;
+import io.purgedb.erasure.Receipt;
+import io.purgedb.erasure.ReceiptFilter;
 import io.purgedb.node.Worker;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.runtime.EventLoop;

@@ -3,12 +3,12 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.LegalHoldService;
-import io.purgedb.coordinator.erasure.Obligation;
-import io.purgedb.coordinator.erasure.Receipt;
-import io.purgedb.coordinator.erasure.Receipt.State;
-import io.purgedb.coordinator.erasure.ReceiptFilter;
+import io.purgedb.erasure.ErasureService;
+import io.purgedb.erasure.LegalHoldService;
+import io.purgedb.erasure.Obligation;
+import io.purgedb.erasure.Receipt;
+import io.purgedb.erasure.Receipt.State;
+import io.purgedb.erasure.ReceiptFilter;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import java.time.Duration;

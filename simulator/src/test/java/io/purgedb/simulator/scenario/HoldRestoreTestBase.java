@@ -2,8 +2,8 @@ package io.purgedb.simulator.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.purgedb.coordinator.backup.RestoreService;
-import io.purgedb.coordinator.erasure.LegalHoldService;
+import io.purgedb.backup.RestoreService;
+import io.purgedb.erasure.LegalHoldService;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import java.time.Duration;

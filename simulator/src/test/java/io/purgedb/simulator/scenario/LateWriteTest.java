@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.coordinator.document.DocumentService;
-import io.purgedb.coordinator.erasure.LegalHoldService;
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.erasure.LegalHoldService;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;

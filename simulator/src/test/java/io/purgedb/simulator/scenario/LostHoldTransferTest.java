@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.LegalHoldRules;
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

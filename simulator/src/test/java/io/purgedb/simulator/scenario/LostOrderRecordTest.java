@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.AcceptedLosses;
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.HiddenIds;

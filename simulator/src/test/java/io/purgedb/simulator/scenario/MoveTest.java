@@ -7,6 +7,7 @@ import static io.purgedb.simulator.scenario.Scenario.hasMarker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.admin.AdminService;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.LostQuorums;
@@ -15,7 +16,6 @@ import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.Move;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.ServerUuid;
-import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.replication.copy.CopyStatus.State;

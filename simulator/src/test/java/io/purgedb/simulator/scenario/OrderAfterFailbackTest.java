@@ -4,7 +4,7 @@ import static io.purgedb.simulator.scenario.StandbyFixture.NAME;
 import static io.purgedb.simulator.scenario.StandbyFixture.selectBody;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
 import org.junit.jupiter.api.Test;
 

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.LegalHoldService;
-import io.purgedb.coordinator.erasure.Receipt;
-import io.purgedb.coordinator.erasure.Receipt.State;
+import io.purgedb.erasure.ErasureService;
+import io.purgedb.erasure.LegalHoldService;
+import io.purgedb.erasure.Receipt;
+import io.purgedb.erasure.Receipt.State;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;

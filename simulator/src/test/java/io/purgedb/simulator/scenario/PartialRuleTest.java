@@ -3,10 +3,10 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.backup.RuleBatch;
 import io.purgedb.cluster.lifecycle.DatabaseState;
-import io.purgedb.coordinator.backup.RuleBatch;
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.LegalHoldService;
+import io.purgedb.erasure.ErasureService;
+import io.purgedb.erasure.LegalHoldService;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Routing;
 import io.purgedb.model.RuleId;

@@ -3,8 +3,8 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.erasure.ErasureService;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.selector.Selector;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -3,7 +3,7 @@ package io.purgedb.simulator.scenario;
 import static io.purgedb.simulator.scenario.StandbyFixture.formatMethodText;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.simulator.scenario.DivergingHistory.Purge;
 import io.purgedb.simulator.scenario.DivergingHistory.Write;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;

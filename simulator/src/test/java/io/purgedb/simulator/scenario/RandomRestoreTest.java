@@ -3,9 +3,9 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.coordinator.backup.RestoreService.UploadResult;
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.backup.RestoreService.UploadResult;
+import io.purgedb.erasure.ErasureService;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Revision;
 import io.purgedb.selector.Selector;

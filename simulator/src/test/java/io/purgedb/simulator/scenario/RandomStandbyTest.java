@@ -4,8 +4,8 @@ import static io.purgedb.simulator.scenario.StandbyFixture.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.MetadataCommand;
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.erasure.ErasureService;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
 import java.time.Duration;

@@ -3,12 +3,12 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.backup.RuleBatch;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.lifecycle.DatabaseState;
-import io.purgedb.coordinator.backup.RuleBatch;
-import io.purgedb.coordinator.erasure.IdState;
-import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.rule.RuleCoordinator;
+import io.purgedb.erasure.IdState;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;

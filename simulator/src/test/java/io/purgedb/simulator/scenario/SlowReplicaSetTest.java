@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.WriteRouting;
-import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.erasure.ErasureService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;

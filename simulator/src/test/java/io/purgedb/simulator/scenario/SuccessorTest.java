@@ -6,7 +6,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.NameLookup;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.cluster.lifecycle.DatabaseState;
-import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.HiddenIds;

@@ -3,12 +3,12 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.backup.BackupService;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.backup.BackupService;
 import io.purgedb.coordinator.document.DocumentCoordinator;
-import io.purgedb.coordinator.erasure.ErasureService;
-import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.erasure.ErasureService;
+import io.purgedb.erasure.Receipt;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;

@@ -5,9 +5,9 @@ import static io.purgedb.simulator.scenario.Scenario.hasMarker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.purgedb.admin.AcceptedLoss;
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.NodeInfo;
-import io.purgedb.coordinator.admin.AcceptedLoss;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.replication.copy.CopyStatus;

@@ -1,0 +1,86 @@
+package io.purgedb.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.Chunks;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.LeafReplacement;
+import io.purgedb.rule.LegalHold;
+import io.purgedb.runtime.Futures;
+import io.purgedb.shard.StateScan;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Copies the documents under a legal hold from the frozen database {@code replaced} into {@code
+ * staging}, whose backup may lack them. It is idempotent.
+ */
+record HeldDocumentTransfer(BackupContext context, DatabaseInfo replaced, DatabaseInfo staging) {
+  /** Fails with status 409 unless {@code staging} then has exactly the held leaves. */
+  CompletableFuture<?> copyDocuments() {
+    return replaced.getHolds().isEmpty()
+        ? completedFuture(null)
+        : context
+            .reader()
+            .scanSources(
+                StateReader.listShards(replaced),
+                StateScan.Scope.ALL,
+                (_, states) -> copyPage(states));
+  }
+
+  private CompletableFuture<Boolean> copyPage(List<Document> states) {
+    List<Document> held = states.stream().filter(replaced.getHolds()::coversDocument).toList();
+    CompletableFuture<Void> lastChunk = completedFuture(null);
+    for (Document owner : held) {
+      for (long chunkId : Chunks.collectIds(owner).toLongArray()) {
+        lastChunk =
+            lastChunk
+                .thenCompose(
+                    _ ->
+                        context
+                            .documents()
+                            .readChunk(
+                                replaced,
+                                owner.key(),
+                                chunkId,
+                                bytes -> Chunks.computeHash(owner.key(), bytes).id() == chunkId))
+                .thenCompose(bytes -> context.writer().storeChunk(staging, owner.key(), bytes));
+      }
+    }
+    return lastChunk
+        .thenCompose(_ -> Futures.collectAll(held.stream().map(this::createReplacement).toList()))
+        .thenCompose(replacements -> context.writer().storeStates(staging, replacements))
+        .thenCompose(_ -> Futures.awaitAll(held.stream().map(this::checkLeaves).toList()))
+        .thenApply(_ -> true);
+  }
+
+  /** The backup may have a branch or a descendant that the held document lacks. */
+  private CompletableFuture<Document> createReplacement(Document held) {
+    return context
+        .writer()
+        .readState(staging, held.key())
+        .thenApply(
+            stored ->
+                stored.leaves().isEmpty() ? held : LeafReplacement.revertLeaves(stored, held));
+  }
+
+  private CompletableFuture<Void> checkLeaves(Document held) {
+    return context
+        .writer()
+        .readState(staging, held.key())
+        .thenAccept(
+            stored -> {
+              if (stored.leaves().size() != held.leaves().size()
+                  || held.leaves().stream()
+                      .anyMatch(leaf -> stored.findLeaf(leaf.revision()) == null)) {
+                throw DatabaseException.createConflict(
+                    LegalHold.createRefusal(
+                            "The backup or the registry file purges a revision that",
+                            replaced.getHolds().findHoldNames(held))
+                        .getReason());
+              }
+            });
+  }
+}
