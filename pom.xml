@@ -142,6 +142,12 @@
         <artifactId>lucene-analysis-common</artifactId>
         <version>10.6.0</version>
       </dependency>
+      <!-- Another version may give a name another code: see TextAnalyzer.TOKENIZER_REVISION. -->
+      <dependency>
+        <groupId>commons-codec</groupId>
+        <artifactId>commons-codec</artifactId>
+        <version>1.22.1</version>
+      </dependency>
       <dependency>
         <groupId>org.roaringbitmap</groupId>
         <artifactId>RoaringBitmap</artifactId>

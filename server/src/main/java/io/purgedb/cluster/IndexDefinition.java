@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * An index that every copy of a database keeps.
  *
- * @param id unique in the cluster and never reused; a changed definition gets a new id
+ * @param id unique in the cluster and never reused; a definition with other terms gets a new id
  * @param designDocumentId the design document that defines it, such as {@code _design/search}
  * @param fields dotted field paths; for a text index, {@code *} is every string value
  */
@@ -25,6 +25,23 @@ public record IndexDefinition(
   /** The index that each copy of a partitioned database keeps for the feeds of its partitions. */
   public static final IndexDefinition TOMBSTONES =
       new IndexDefinition(-2, "", "tombstones", Type.TOMBSTONES, List.of());
+
+  public IndexDefinition withLanguage(LanguageOptions language) {
+    return new IndexDefinition(
+        id, designDocumentId, name, type, fields, textOptions.withLanguage(language));
+  }
+
+  /** Returns whether {@code other} has the same name, and gives each document the same terms. */
+  boolean hasSameTerms(IndexDefinition other) {
+    return name.equals(other.name)
+        && type == other.type
+        && fields.equals(other.fields)
+        && getTermOptions().equals(other.getTermOptions());
+  }
+
+  private TextIndexOptions getTermOptions() {
+    return textOptions.withLanguage(textOptions.language().withoutSynonyms());
+  }
 
   public boolean isValidation() {
     return type == Type.VALIDATION || type == Type.SCRIPT_VALIDATION;

@@ -73,6 +73,9 @@ final class MetadataCodec {
   /** Replaces the name of the type of an index whose options follow its fields. */
   private static final String TEXT_WITH_OPTIONS = "TEXT_WITH_OPTIONS";
 
+  /** From feature level 7, this tag and the {@link LanguageOptions} precede that of the type. */
+  private static final String LANGUAGE_OPTIONS = "LANGUAGE_OPTIONS";
+
   private MetadataCodec() {}
 
   static void writeState(ByteBuf buffer, ClusterMetadata state) {
@@ -355,6 +358,10 @@ final class MetadataCodec {
   static void writeIndex(ByteBuf buffer, IndexDefinition index) {
     writeString(buffer.writeLong(index.id()), index.designDocumentId());
     writeString(buffer, index.name());
+    if (index.textOptions().hasLanguageOptions()) {
+      writeString(buffer, LANGUAGE_OPTIONS);
+      index.textOptions().language().writeTo(buffer);
+    }
     boolean hasOptions = !index.textOptions().equals(TextIndexOptions.NONE);
     writeString(buffer, hasOptions ? TEXT_WITH_OPTIONS : index.type().name());
     writeList(buffer, index.fields(), Encoding::writeString);
@@ -368,6 +375,11 @@ final class MetadataCodec {
     String designId = readString(buffer);
     String name = readString(buffer);
     String tag = readString(buffer);
+    LanguageOptions language = LanguageOptions.NONE;
+    if (tag.equals(LANGUAGE_OPTIONS)) {
+      language = LanguageOptions.readFrom(buffer);
+      tag = readString(buffer);
+    }
     boolean hasOptions = tag.equals(TEXT_WITH_OPTIONS);
     return new IndexDefinition(
         id,
@@ -375,7 +387,9 @@ final class MetadataCodec {
         name,
         hasOptions ? IndexDefinition.Type.TEXT : IndexDefinition.Type.valueOf(tag),
         readImmutableList(buffer, Encoding::readString),
-        hasOptions ? TextIndexOptions.readFrom(buffer) : TextIndexOptions.NONE);
+        hasOptions
+            ? TextIndexOptions.readFrom(buffer).withLanguage(language)
+            : TextIndexOptions.NONE);
   }
 
   private static <T> List<T> readImmutableList(ByteBuf buffer, Function<ByteBuf, T> reader) {

@@ -391,7 +391,10 @@ final class MetadataRules {
     for (IndexDefinition requested : command.indexes()) {
       indexes.add(
           database.indexes().stream()
-              .filter(existing -> existing.equals(copyIndex(requested, existing.id(), owner)))
+              .filter(
+                  existing ->
+                      existing.designDocumentId().equals(owner) && existing.hasSameTerms(requested))
+              .map(existing -> copyIndex(requested, existing.id(), owner))
               .findFirst()
               .orElse(copyIndex(requested, nextId++, owner)));
     }

@@ -41,6 +41,7 @@ public final class RouteParameters {
       splitNames(
           "q query limit bookmark sort counts top_n ranges highlight_fields highlight_pre_tag"
               + " highlight_post_tag highlight_number highlight_size"
+              + " text text_fields text_operator text_fuzzy"
               + ROWS);
 
   private RouteParameters() {}

@@ -145,7 +145,9 @@ class QueryTest {
         "()",
         "\"a b",
         "\"a b\\",
-        "\"a b\"~2",
+        "\"a b\"~",
+        "\"a b\"~1001",
+        "\"a b\"~2x",
         "\"a\"b",
         "\"a\":b",
         "\"\"",
@@ -154,7 +156,12 @@ class QueryTest {
         "/a/",
         "~",
         "a*~",
-        "a^2",
+        "a^",
+        "a^0",
+        "a^-1",
+        "a^2b",
+        "(a^1000)^2",
+        "^2",
         "a?",
         "*a",
         "a*b",
@@ -235,7 +242,8 @@ class QueryTest {
   void parserAcceptsOrRefusesRandomInput() {
     SplittableRandom random = new SplittableRandom(1);
     List<String> tokens =
-        List.of("a", "é", " ", " AND ", " OR ", "NOT ", "(", ")", ":", "*", "\\", "\"", "~");
+        List.of(
+            "a", "é", " ", " AND ", " OR ", "NOT ", "(", ")", ":", "*", "\\", "\"", "~", "^", "2");
     int acceptedCount = 0;
     for (int round = 0; round < 20_000; round++) {
       StringBuilder text = new StringBuilder();

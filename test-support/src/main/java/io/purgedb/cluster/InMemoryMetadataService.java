@@ -35,9 +35,12 @@ public final class InMemoryMetadataService implements MetadataService {
   }
 
   public InMemoryMetadataService(List<NodeInfo> nodes) {
+    this(nodes, FeatureLevels.SUPPORTED.max());
+  }
+
+  public InMemoryMetadataService(List<NodeInfo> nodes, int featureLevel) {
     state =
-        MetadataRules.createFirstVersion(
-            "in-memory", Placement.assignVoters(nodes), FeatureLevels.SUPPORTED.max());
+        MetadataRules.createFirstVersion("in-memory", Placement.assignVoters(nodes), featureLevel);
   }
 
   /** Returns nodes that alternate between {@code zoneCount} zones, or have none if that is 0. */

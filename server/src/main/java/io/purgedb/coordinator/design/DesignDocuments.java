@@ -1,12 +1,15 @@
 package io.purgedb.coordinator.design;
 
+import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.cluster.LanguageOptions;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Leaf;
 import io.purgedb.selector.JsonTrees;
 import io.purgedb.selector.Selector;
@@ -102,13 +105,31 @@ public final class DesignDocuments {
   }
 
   /** Throws a {@link DatabaseException} with status 400 if {@code body} has a malformed index. */
-  static void validate(byte[] body) {
-    parseDefinitions(
+  static List<IndexDefinition> validate(byte[] body) {
+    return parseDefinitions(
         "",
         body,
         reason -> {
           throw new DatabaseException(400, "invalid_design_doc", reason);
         });
+  }
+
+  /** Throws status 400 if the cluster cannot apply all options of {@code definitions} yet. */
+  static void checkLevel(List<IndexDefinition> definitions, ClusterMetadata state) {
+    if (!restrictToLevel(definitions, state).equals(definitions)) {
+      throw new DatabaseException(
+          400,
+          "invalid_design_doc",
+          "Stemming, phonetic analyzers, `field_analyzers` and `synonyms` need feature level 7.");
+    }
+  }
+
+  /** Below feature level 7, returns the definitions that release 0.6.0 derives from the source. */
+  static List<IndexDefinition> restrictToLevel(
+      List<IndexDefinition> definitions, ClusterMetadata state) {
+    return state.hasFeatureLevel(FeatureLevels.LEVEL_7)
+        ? definitions
+        : definitions.stream().map(index -> index.withLanguage(LanguageOptions.NONE)).toList();
   }
 
   /**

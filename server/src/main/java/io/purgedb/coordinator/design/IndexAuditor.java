@@ -84,12 +84,12 @@ public final class IndexAuditor {
   }
 
   /** Leaves in {@code suspectIds} the design documents that differ from the metadata. */
-  private static CompletableFuture<Void> compareDocuments(
+  private CompletableFuture<Void> compareDocuments(
       DatabaseInfo database, RangeReader reader, SortedSet<String> suspectIds) {
     return reader.forEachDocument(
         document -> {
           String id = new String(document.id(), StandardCharsets.UTF_8);
-          if (DesignDocuments.hasIndexes(database, id, DesignDocuments.getDefinitions(document))) {
+          if (DesignDocuments.hasIndexes(database, id, synchronizer.getDefinitions(document))) {
             suspectIds.remove(id);
           } else {
             suspectIds.add(id);

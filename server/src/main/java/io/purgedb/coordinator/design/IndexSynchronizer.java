@@ -93,7 +93,8 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
     try {
       DesignDocuments.checkValidation(edit);
       if (edit instanceof Edit.Update update && !update.content().isDeleted()) {
-        DesignDocuments.validate(update.content().body());
+        DesignDocuments.checkLevel(
+            DesignDocuments.validate(update.content().body()), metadata.getCurrent());
       }
     } catch (DatabaseException exception) {
       return CompletableFuture.failedFuture(exception);
@@ -127,7 +128,7 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
                         && DesignDocuments.hasIndexes(
                             metadata.getCurrent().getCurrentState(database),
                             designId,
-                            definitionCache.getDefinitions(document))
+                            getDefinitions(document))
                     ? CompletableFuture.completedFuture(null)
                     : publishIndexes(database, designId)
                         .thenRun(() -> publishedRevisions.addDocument(database.id(), document)));
@@ -171,7 +172,7 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
             document -> {
               checkAttemptNumber(attemptNumber);
               DatabaseInfo current = state.getCurrentState(database);
-              List<IndexDefinition> definitions = definitionCache.getDefinitions(document);
+              List<IndexDefinition> definitions = getDefinitions(document);
               if (!DesignDocuments.hasIndexes(current, designId, definitions)) {
                 return submitIndexes(
                     current,
@@ -220,13 +221,15 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
   }
 
   /** Returns null if {@code edit} changes no index, and for a purge, which is never refused. */
-  private static MetadataCommand.@Nullable SetIndexes findIndexChange(
+  private MetadataCommand.@Nullable SetIndexes findIndexChange(
       DatabaseInfo database, String designId, Edit edit) {
     Content content = DesignDocuments.findContent(edit);
     if (content == null) {
       return null;
     }
-    List<IndexDefinition> definitions = DesignDocuments.getDefinitions(designId, content);
+    List<IndexDefinition> definitions =
+        DesignDocuments.restrictToLevel(
+            DesignDocuments.getDefinitions(designId, content), metadata.getCurrent());
     return DesignDocuments.hasIndexes(database, designId, definitions)
         ? null
         : new MetadataCommand.SetIndexes(database.id(), designId, definitions, Long.MAX_VALUE);
@@ -379,7 +382,12 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
       DatabaseInfo database, String designId) {
     return documents
         .read(database, designId.getBytes(StandardCharsets.UTF_8), false)
-        .thenApply(definitionCache::getDefinitions);
+        .thenApply(this::getDefinitions);
+  }
+
+  List<IndexDefinition> getDefinitions(Document document) {
+    return DesignDocuments.restrictToLevel(
+        definitionCache.getDefinitions(document), metadata.getCurrent());
   }
 
   public static @Nullable IndexDefinition findTextIndex(

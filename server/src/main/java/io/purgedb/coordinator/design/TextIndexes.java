@@ -18,7 +18,8 @@ final class TextIndexes {
   private static final Pattern ARRAY_INDEX = Pattern.compile("\\.[1-9]?[0-9](?=\\.|$)");
   private static final int MAX_VALUE_FIELD_COUNT = 32;
   private static final String FOLDING_ANALYZER = "simple_asciifolding";
-  private static final List<String> MEMBERS = List.of("fields", "default_analyzer", "value_fields");
+  private static final List<String> MEMBERS =
+      List.of("fields", "default_analyzer", "field_analyzers", "synonyms", "value_fields");
 
   private TextIndexes() {}
 
@@ -45,8 +46,9 @@ final class TextIndexes {
         IndexDefinition.Type.TEXT,
         paths,
         new TextIndexOptions(
-            isFoldingAnalyzer(index.path("default_analyzer"), reportError),
-            parseValueFields(index.path("value_fields"), reportError)));
+            index.path("default_analyzer").stringValue("").equals(FOLDING_ANALYZER),
+            parseValueFields(index.path("value_fields"), reportError),
+            LanguageMembers.parseOptions(index, paths, reportError)));
   }
 
   private static boolean isFieldList(JsonNode fields) {
@@ -64,14 +66,6 @@ final class TextIndexes {
           "The text index field `%s` has an array index. A path selects all elements of an array: use `%s`."
               .formatted(path, ARRAY_INDEX.matcher(path).replaceAll("")));
     }
-  }
-
-  private static boolean isFoldingAnalyzer(JsonNode analyzer, Consumer<String> reportError) {
-    String name = analyzer.stringValue("");
-    if (!analyzer.isMissingNode() && !name.equals("standard") && !name.equals(FOLDING_ANALYZER)) {
-      reportError.accept("`default_analyzer` must be `standard` or `" + FOLDING_ANALYZER + "`.");
-    }
-    return name.equals(FOLDING_ANALYZER);
   }
 
   private static List<TextIndexOptions.ValueField> parseValueFields(

@@ -75,6 +75,7 @@ public final class SearchCoordinator {
   private final TextAnalyzer analyzer;
   private final SearchOptions options;
   private final @Nullable Bookmark bookmark;
+  private final String queryText;
   private final Query query;
   private final SortOrder order;
   private final FacetCounts.Request facets;
@@ -108,7 +109,8 @@ public final class SearchCoordinator {
     this.analyzer = new TextAnalyzer(index);
     this.options = options;
     this.bookmark = bookmark;
-    query = Query.parse(options.text(), analyzer);
+    queryText = QueryTexts.composeQuery(options, index, analyzer);
+    query = Query.parse(queryText, analyzer);
     order = options.resolveOrder(analyzer.getValueFields());
     facets = options.resolveFacets(analyzer.getValueFields());
     mayBlockReads = database.getHolds().mayBlockReadsIn(options.partition());
@@ -213,7 +215,7 @@ public final class SearchCoordinator {
     boolean loadsProbableHits = isOneReplicaSet || limit >= shardCount;
     SearchProtocol.Parameters parameters =
         new SearchProtocol.Parameters(
-            options.text(),
+            queryText,
             request,
             true,
             roundCount == 1 ? 1f / shardCount : 0,
@@ -244,7 +246,8 @@ public final class SearchCoordinator {
   }
 
   private CompletableFuture<Ranking> mergePages() {
-    ScoreWeights globalWeights = weights != null ? weights : sumStatistics().computeWeights();
+    ScoreWeights globalWeights =
+        weights != null ? weights : sumStatistics().computeWeights(query.listScoredClauses());
     weights = globalWeights;
     List<RankedRow> rows = new ArrayList<>();
     long totalCount = 0;

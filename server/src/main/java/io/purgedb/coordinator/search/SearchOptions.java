@@ -2,6 +2,7 @@ package io.purgedb.coordinator.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.purgedb.index.analysis.PlainText;
 import io.purgedb.index.analysis.ValueFields;
 import io.purgedb.index.analysis.ValueRange;
 import io.purgedb.index.search.FacetCounts;
@@ -17,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's text query, whose fields are not yet resolved against an index.
  *
+ * @param text in the query syntax. It may be empty if there is a {@code plainText}.
  * @param sort the values of the parameter {@code sort}; none means relevance
  * @param maxValueCount the number of values to return for each of {@code countedFields}
  */
 public record SearchOptions(
     String text,
+    @Nullable PlainText plainText,
     @Nullable Partition partition,
     int limit,
     List<String> sort,
@@ -40,7 +43,7 @@ public record SearchOptions(
 
   /** Returns the options for the {@code limit} most relevant hits of the database. */
   public static SearchOptions createDefault(String text, int limit) {
-    return new SearchOptions(text, null, limit, List.of(), List.of(), 0, List.of());
+    return new SearchOptions(text, null, null, limit, List.of(), List.of(), 0, List.of());
   }
 
   /** Throws status 400 for a field that is not among {@code fields}, or has another type. */

@@ -4,6 +4,7 @@ import io.purgedb.coordinator.search.SearchOptions;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.index.analysis.Highlighter;
+import io.purgedb.index.analysis.PlainText;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.selector.JsonTrees;
@@ -33,17 +34,47 @@ final class SearchParameters {
 
   static SearchOptions readOptions(Request request, Parameters parameters) {
     String text = parameters.findString(parameters.findString("q") != null ? "q" : "query");
-    if (text == null) {
-      throw DatabaseException.createBadRequest("The parameter `q` is required.");
+    PlainText plainText = findPlainText(parameters);
+    if (text == null && plainText == null) {
+      throw DatabaseException.createBadRequest("The parameter `q` or `text` is required.");
     }
     return new SearchOptions(
-        Query.normalizeSpaces(text),
+        text == null ? "" : Query.normalizeSpaces(text),
+        plainText,
         PartitionScope.findPartition(request, parameters.findString("partition")),
         parameters.getInt("limit", DEFAULT_HIT_COUNT, 0, MAX_HIT_COUNT),
         readNames(parameters, "sort", MAX_SORT_KEY_COUNT),
         readNames(parameters, "counts", MAX_FIELD_COUNT),
         parameters.getInt("top_n", 10, 1, 1000),
         readRanges(parameters.findJson("ranges")));
+  }
+
+  private static @Nullable PlainText findPlainText(Parameters parameters) {
+    String text = parameters.findString("text");
+    if (text == null) {
+      for (String name : List.of("text_fields", "text_operator", "text_fuzzy")) {
+        if (parameters.findString(name) != null) {
+          throw DatabaseException.createBadRequest("The parameter `" + name + "` needs `text`.");
+        }
+      }
+      return null;
+    }
+    if (text.length() > PlainText.MAX_LENGTH) {
+      throw Parameters.createError("text", "at most " + PlainText.MAX_LENGTH + " characters");
+    }
+    String operator = Objects.requireNonNullElse(parameters.findString("text_operator"), "and");
+    if (!operator.equalsIgnoreCase("and") && !operator.equalsIgnoreCase("or")) {
+      throw Parameters.createError("text_operator", "`and` or `or`");
+    }
+    List<String> fields = readNames(parameters, "text_fields", MAX_FIELD_COUNT);
+    if (fields.contains("")) {
+      throw Parameters.createError("text_fields", "field paths");
+    }
+    return new PlainText(
+        text,
+        fields.stream().map(field -> field.replace("\\.", ".")).toList(),
+        operator.equalsIgnoreCase("and"),
+        parameters.getBoolean("text_fuzzy", true));
   }
 
   /** Returns null unless the request names a field to highlight. */

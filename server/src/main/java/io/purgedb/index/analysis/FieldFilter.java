@@ -21,10 +21,10 @@ final class FieldFilter {
   private final int pathBits;
 
   /** The possible scopes of a value at the path itself. */
-  private final IntSet enclosingScopes = new IntOpenHashSet(2);
+  final IntSet enclosingScopes = new IntOpenHashSet(2);
 
   /** The scopes at or below the path. */
-  private final IntSet containedScopes = new IntOpenHashSet(2);
+  final IntSet containedScopes = new IntOpenHashSet(2);
 
   FieldFilter(String path, List<String> indexedPaths) {
     pathBits = (int) StringValueCursor.computeFieldHash(path);

@@ -3,6 +3,7 @@ package io.purgedb.index.analysis;
 import io.purgedb.model.Document;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,9 +49,13 @@ public record Highlighter(TextAnalyzer analyzer, Query query) {
       if (!targets.isEmpty() && cursor.isInsideValue()) {
         Words words = new Words(cursor, remainingCount);
         remainingCount -= 1 + words.terms.count;
-        analyzer.normalizeTerms(words.terms, 0);
-        words.terms.expandWords();
-        query.listScoredClauses().forEach(clause -> words.markMatches(clause.getWords()));
+        analyzer.forms.normalizeTerms(words.terms, 0);
+        words.markClauses(query);
+        WordForm form = analyzer.forms.getForm(cursor.getFieldHash());
+        if (form.hasCodes()) {
+          form.encodeTerms(words.terms, 0);
+          words.markClauses(query);
+        }
         targets.forEach(fragments -> words.addFragments(options, fragments));
       }
     }
@@ -88,19 +93,53 @@ public record Highlighter(TextAnalyzer analyzer, Query query) {
       }
     }
 
-    void markMatches(List<TermQuery> phrase) {
+    void markClauses(Query query) {
+      terms.expandWords();
+      for (Query clause : query.listScoredClauses()) {
+        if (clause.getWords().getFirst().slop > 0) {
+          markNearWords(clause.getWords());
+        } else {
+          markMatches(clause.getWords());
+        }
+      }
+    }
+
+    private void markNearWords(List<TermQuery> words) {
+      WordProximity proximity = new WordProximity(words);
+      for (int word = 0; word < words.size(); word++) {
+        TermMatcher matcher = words.get(word).createMatcher();
+        for (int index = 0; index < terms.count; index++) {
+          if (matchesTerm(matcher, index)) {
+            proximity.positions[word].add(index);
+          }
+        }
+      }
+      proximity.findMatch(
+          match -> {
+            Arrays.stream(match).forEach(index -> markWords(index, index + 1));
+            return false;
+          });
+    }
+
+    private boolean matchesTerm(TermMatcher matcher, int index) {
+      return matcher.matchesTerm(
+          terms.content.bytes, terms.getOffset(index), terms.getLength(index));
+    }
+
+    private void markWords(int start, int end) {
+      markedWords.set(start, end);
+      markedCharacters.set(starts.getInt(start), ends.getInt(end - 1));
+    }
+
+    private void markMatches(List<TermQuery> phrase) {
       List<TermMatcher> matchers = phrase.stream().map(TermQuery::createMatcher).toList();
       for (int first = 0; first + phrase.size() <= terms.count; first++) {
         int next = first;
-        while (next - first < phrase.size()
-            && matchers
-                .get(next - first)
-                .matchesTerm(terms.content.bytes, terms.getOffset(next), terms.getLength(next))) {
+        while (next - first < phrase.size() && matchesTerm(matchers.get(next - first), next)) {
           next++;
         }
         if (next - first == phrase.size()) {
-          markedWords.set(first, next);
-          markedCharacters.set(starts.getInt(first), ends.getInt(next - 1));
+          markWords(first, next);
         }
       }
     }

@@ -68,6 +68,23 @@ public sealed interface Query
     };
   }
 
+  /** Returns this query with the score of each clause multiplied by {@code factor}. */
+  default Query multiplyScores(float factor) {
+    return switch (this) {
+      case TermQuery word -> word.multiplyBoost(factor);
+      case Phrase(List<TermQuery> words) ->
+          new Phrase(words.stream().map(word -> word.multiplyBoost(factor)).toList());
+      case Not(Query clause) -> new Not(clause.multiplyScores(factor));
+      case And(List<Query> clauses) -> new And(multiplyScores(clauses, factor));
+      case Or(List<Query> clauses) -> new Or(multiplyScores(clauses, factor));
+      case All _, ValueRange _ -> this;
+    };
+  }
+
+  private static List<Query> multiplyScores(List<Query> clauses, float factor) {
+    return clauses.stream().map(clause -> clause.multiplyScores(factor)).toList();
+  }
+
   private void addTextClauses(boolean isIncluded, List<Query> result) {
     switch (this) {
       case TermQuery _, Phrase _ -> {
@@ -98,7 +115,8 @@ public sealed interface Query
 
   /**
    * Matches the documents in which {@code words} are consecutive words of one string value. All but
-   * the last are exact, unless they have a {@link TermQuery#phraseEditCount}.
+   * the last are exact, unless they have a {@link TermQuery#phraseEditCount}. With a {@link
+   * TermQuery#slop}, they need only be near each other in one field.
    */
   record Phrase(List<TermQuery> words) implements Query {}
 }

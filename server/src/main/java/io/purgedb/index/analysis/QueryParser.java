@@ -5,6 +5,7 @@ import io.purgedb.model.DatabaseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * disjunction = conjunction { [ "OR" ] conjunction }
  * conjunction = clause { "AND" clause | "NOT" clause }
- * clause      = "NOT" clause | "*:*" | [ field ":" ] ( "(" disjunction ")" | range | term )
+ * clause      = "NOT" clause | "*:*" | [ field ":" ] ( "(" disjunction ")" | range | term ) [ "^" number ]
  * range       = ( "[" | "{" ) bound "TO" bound ( "]" | "}" )
- * term        = phrase [ "*" | "~" [ "0" | "1" | "2" ] ]
+ * term        = phrase [ "*" | "~" [ digits ] ]
  * phrase      = text | '"' { character } '"'
  * </pre>
  *
@@ -26,10 +27,19 @@ import org.jspecify.annotations.Nullable;
  * methods return null for it.
  */
 final class QueryParser {
-  private static final int MAX_WORD_COUNT = 256;
+  /** The text of a term or phrase without '*' or a proximity, and its offsets without a boost. */
+  record TermSpan(String token, int start, int end) {}
+
+  static final int MAX_WORD_COUNT = 256;
+  private static final int MAX_SLOP = 1000;
+  private static final float MIN_BOOST = 0.001f;
+  private static final float MAX_BOOST = 1000;
+  private static final Pattern BOOST = Pattern.compile("\\d{1,9}(\\.\\d{1,9})?|\\.\\d{1,9}");
+  private static final Pattern SLOP = Pattern.compile("\\d{1,4}");
+
   private static final int MAX_DEPTH = 32;
   private static final String MATCH_ALL = "*:*";
-  private static final String UNSUPPORTED_CHARACTERS = "\"~^?[]{}!|";
+  private static final String UNSUPPORTED_CHARACTERS = "\"~?[]{}!|";
 
   /** By itself, each of these is punctuation. */
   private static final String PUNCTUATION = "-+/";
@@ -38,11 +48,11 @@ final class QueryParser {
       Pattern.compile("[+-]?(Infinity|\\d+(\\.\\d+)?([eE][+-]?\\d+)?)");
 
   /** A fuzzy term scans the dictionaries, so it counts as this many words. */
-  private static final int WORDS_PER_FUZZY_TERM = 16;
+  static final int WORDS_PER_FUZZY_TERM = 16;
 
   private final TextAnalyzer analyzer;
   private final String text;
-  private final TermList terms = new TermList();
+  private final List<TermSpan> spans = new ArrayList<>();
   private int position;
   private int wordCount;
 
@@ -52,13 +62,23 @@ final class QueryParser {
   }
 
   static Query parseQuery(String text, TextAnalyzer analyzer) {
+    return new QueryParser(text, analyzer).parseText();
+  }
+
+  /** Parses {@code text}, and returns the terms that can have synonyms, in their order. */
+  static List<TermSpan> listTerms(String text, TextAnalyzer analyzer) {
     QueryParser parser = new QueryParser(text, analyzer);
-    Query query = parser.parseDisjunction(null, 0);
-    if (parser.position < text.length()) {
-      throw parser.createError("unmatched ')'");
+    parser.parseText();
+    return parser.spans;
+  }
+
+  private Query parseText() {
+    Query query = parseDisjunction(null, 0);
+    if (position < text.length()) {
+      throw createError("unmatched ')'");
     }
     if (query == null) {
-      throw parser.createError("the query has no letter or digit");
+      throw createError("the query has no letter or digit");
     }
     return query;
   }
@@ -139,11 +159,12 @@ final class QueryParser {
         throw createError("expected ')'");
       }
       // The parentheses end the effect of a negation on other clauses.
-      return group instanceof Query.Not ? new Query.And(List.of(group)) : group;
+      return readBoost(group instanceof Query.Not ? new Query.And(List.of(group)) : group);
     }
     if (acceptCharacter('[') || acceptCharacter('{')) {
-      return parseRange(field);
+      return readBoost(parseRange(field));
     }
+    int start = position;
     boolean isQuoted = acceptCharacter('"');
     String token = isQuoted ? readQuotedText() : readText();
     if (!isQuoted && acceptCharacter(':')) {
@@ -154,7 +175,8 @@ final class QueryParser {
     }
     boolean isPrefix = acceptCharacter('*');
     int editCount = !isPrefix && !isQuoted && acceptCharacter('~') ? readEditCount() : 0;
-    if (!isDelimiter(position)) {
+    int slop = !isPrefix && isQuoted && acceptCharacter('~') ? readSlop() : -1;
+    if (!endsTerm()) {
       throw createError(
           isPrefix
               ? "'*' is supported only at the end of a term"
@@ -164,34 +186,105 @@ final class QueryParser {
     if (field != null
         && valueField >= 0
         && (analyzer.getValueFields().isNumber(valueField) || !analyzer.selectsField(field))) {
-      if (isPrefix || editCount > 0) {
+      if (isPrefix || editCount > 0 || slop >= 0) {
         throw createError("the index has no words of `" + field + "`; use a value or a range");
       }
       byte[] value = encodeValue(valueField, token);
       countWords(1);
-      return ValueRange.create(valueField, value, true, value, true);
+      return readBoost(ValueRange.create(valueField, value, true, value, true));
     }
     if (field != null && !analyzer.mayHoldField(field)) {
       throw createError(
           "the index has no field `" + field + "`; see its `fields` and `value_fields`");
     }
-    Query phrase = createPhrase(token, field, isPrefix);
-    return phrase == null || editCount == 0 ? phrase : createFuzzyTerm(phrase, editCount);
+    TermVariants variants = new TermVariants(token, analyzer, field, MAX_WORD_COUNT + 1);
+    if (variants.getWordCount() == 0) {
+      return readBoost(null);
+    }
+    countWords(variants.getWordCount());
+    if (isPrefix) {
+      return readBoost(combineClauses(variants.createPrefixClauses(), Query.Or::new));
+    }
+    if (slop < 0) {
+      spans.add(new TermSpan(token, start, position));
+    }
+    List<Query> clauses = variants.createExactClauses();
+    if (editCount > 0) {
+      countFuzzyWords(clauses.getFirst().getWords());
+    }
+    for (Query exact : List.copyOf(clauses)) {
+      addFuzzyClauses(exact, editCount, clauses);
+      // The exact phrase remains a clause, so that adjacent words score higher.
+      if (slop > 0 && exact instanceof Query.Phrase(List<TermQuery> words)) {
+        clauses.add(new Query.Phrase(words.stream().map(word -> word.withSlop(slop)).toList()));
+      }
+    }
+    if (!isQuoted) {
+      clauses.addAll(variants.createPhoneticClauses());
+    }
+    return readBoost(combineClauses(clauses, Query.Or::new));
+  }
+
+  /** Returns {@code clause}, with the boost that may follow it. */
+  private @Nullable Query readBoost(@Nullable Query clause) {
+    if (!acceptCharacter('^')) {
+      return clause;
+    }
+    String number = readMatch(BOOST);
+    if (number.isEmpty() || !isDelimiter(position)) {
+      throw createError("expected a number after '^'");
+    }
+    Query boosted = clause == null ? null : clause.multiplyScores(Float.parseFloat(number));
+    if (boosted != null
+        && boosted.listWords().stream()
+            .anyMatch(word -> word.boost < MIN_BOOST || word.boost > MAX_BOOST)) {
+      throw createError("the product of the boosts of a term must be from 0.001 to 1000");
+    }
+    return boosted;
+  }
+
+  private int readSlop() {
+    String number = readMatch(SLOP);
+    if (number.isEmpty() || Integer.parseInt(number) > MAX_SLOP || !endsTerm()) {
+      throw createError("the '~' after a phrase needs a number from 0 to " + MAX_SLOP);
+    }
+    return Integer.parseInt(number);
+  }
+
+  /** Returns an empty string unless a match of {@code pattern} follows. */
+  private String readMatch(Pattern pattern) {
+    Matcher matcher = pattern.matcher(text).region(position, text.length());
+    String match = matcher.lookingAt() ? matcher.group() : "";
+    position += match.length();
+    return match;
+  }
+
+  private boolean endsTerm() {
+    return isDelimiter(position) || text.charAt(position) == '^';
   }
 
   private int readEditCount() {
-    int count = isDelimiter(position) ? TermMatcher.MAX_EDIT_COUNT : text.charAt(position++) - '0';
-    if (count < 0 || count > TermMatcher.MAX_EDIT_COUNT || !isDelimiter(position)) {
+    int count = endsTerm() ? TermMatcher.MAX_EDIT_COUNT : text.charAt(position++) - '0';
+    if (count < 0 || count > TermMatcher.MAX_EDIT_COUNT || !endsTerm()) {
       throw createError("the number after '~' must be 0, 1 or 2");
     }
     return count;
   }
 
+  private void countFuzzyWords(List<TermQuery> words) {
+    countWords(Math.max(1, countSpacedWords(words)) * (WORDS_PER_FUZZY_TERM - 1));
+  }
+
+  private static int countSpacedWords(List<TermQuery> words) {
+    return (int) words.stream().filter(word -> !word.isUnspacedLetter()).count();
+  }
+
   /** Each smaller distance is a further clause, so that closer words score higher. */
-  private Query createFuzzyTerm(Query exact, int maxEditCount) {
+  private void addFuzzyClauses(Query exact, int maxEditCount, List<Query> clauses) {
+    if (maxEditCount == 0) {
+      return;
+    }
     List<TermQuery> words = exact.getWords();
-    int spacedCount = (int) words.stream().filter(word -> !word.isUnspacedLetter()).count();
-    countWords(Math.max(1, spacedCount) * (WORDS_PER_FUZZY_TERM - 1));
     for (TermQuery word : words) {
       if (word.withMaxEditCount(1).createMatcher().getCharacterCount()
           > TermMatcher.MAX_FUZZY_CHARACTER_COUNT) {
@@ -199,18 +292,17 @@ final class QueryParser {
             "'~' needs words of at most " + TermMatcher.MAX_FUZZY_CHARACTER_COUNT + " characters");
       }
     }
-    List<Query> clauses = new ArrayList<>(List.of(exact));
+
     for (int count = 1; count <= maxEditCount; count++) {
       int editCount = count;
       if (exact instanceof TermQuery word) {
         clauses.add(word.withMaxEditCount(editCount));
-      } else if (spacedCount > 0 || editCount < words.size()) {
+      } else if (countSpacedWords(words) > 0 || editCount < words.size()) {
         clauses.add(
             new Query.Phrase(
                 words.stream().map(word -> word.withPhraseEditCount(editCount)).toList()));
       }
     }
-    return new Query.Or(List.copyOf(clauses));
   }
 
   /** Parses a range after its opening bracket. */
@@ -227,7 +319,7 @@ final class QueryParser {
     byte[] max = readBound(valueField);
     skipWhitespace();
     boolean includesMax = acceptCharacter(']');
-    if ((!includesMax && !acceptCharacter('}')) || !isDelimiter(position)) {
+    if ((!includesMax && !acceptCharacter('}')) || !endsTerm()) {
       throw createError("expected ']' or '}' at the end of the term");
     }
     countWords(1);
@@ -269,7 +361,7 @@ final class QueryParser {
       throw createError("expected a term, but found an operator");
     }
     StringBuilder token = new StringBuilder();
-    while (!isDelimiter(position) && ":*~".indexOf(text.charAt(position)) < 0) {
+    while (!isDelimiter(position) && ":*~^".indexOf(text.charAt(position)) < 0) {
       char character = text.charAt(position);
       if (character == '\\' && position + 1 < text.length()) {
         character = text.charAt(++position);
@@ -302,23 +394,6 @@ final class QueryParser {
       token.append(text.charAt(position++));
     }
     return token.toString();
-  }
-
-  private @Nullable Query createPhrase(String token, @Nullable String field, boolean isPrefix) {
-    terms.clear();
-    WordTokenizer.tokenizeWords(JsonStrings.encodeContent(token), 0, 0, terms, MAX_WORD_COUNT + 1);
-    if (terms.count == 0) {
-      return null;
-    }
-    countWords(terms.count);
-    analyzer.normalizeTerms(terms, 0);
-    terms.expandWords();
-    FieldFilter filter = field == null ? null : analyzer.createFieldFilter(field);
-    List<TermQuery> words = new ArrayList<>();
-    for (int index = 0; index < terms.count; index++) {
-      words.add(new TermQuery(terms, index, filter, isPrefix && index == terms.count - 1));
-    }
-    return words.size() == 1 ? words.getFirst() : new Query.Phrase(List.copyOf(words));
   }
 
   private static @Nullable Query combineClauses(

@@ -6,7 +6,6 @@ import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.Bytes;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * The terms of one document, in the order of their positions. Reused for each document.
@@ -84,7 +83,7 @@ public final class TermList {
     setSeparator(count++);
   }
 
-  private void setSeparator(int termIndex) {
+  void setSeparator(int termIndex) {
     keys[KEY_LENGTH * termIndex] = INTERNAL_MARKER;
     keys[KEY_LENGTH * termIndex + 1] = 0;
     keys[KEY_LENGTH * termIndex + 2] = 0;
@@ -106,35 +105,42 @@ public final class TermList {
     }
   }
 
-  /** Applies {@code mapper} to the non-ASCII words from {@code start} on. */
-  void mapNonAsciiWords(int start, UnaryOperator<String> mapper) {
-    int end = count;
-    for (int index = start; index < end; index++) {
-      long first = keys[KEY_LENGTH * index];
-      long second = keys[KEY_LENGTH * index + 1];
-      if (((first | second) & 0x8080808080808080L) != 0) {
-        int offset = content.size;
-        if (second == EXTERNAL) {
-          content.append(
-              content.bytes,
-              getOffset(index),
-              getLength(index) - 1 - WordTokenizer.FIELD_HASH_BYTES);
-        } else {
-          appendWordPart(content, first);
-          appendWordPart(content, second);
-        }
-        byte[] word =
-            mapper
-                .apply(new String(content.bytes, offset, content.size - offset, UTF_8))
-                .getBytes(UTF_8);
-        int length = Math.min(word.length, WordTokenizer.MAX_WORD_BYTES);
-        content.size = offset;
-        System.arraycopy(word, 0, content.reserve(length + MAX_INLINE_BYTES), offset, length);
-        count = index;
-        addWord(length, keys[KEY_LENGTH * index + 2]);
-      }
+  /** Returns whether the term is external, or has a byte above 127. */
+  boolean mayBeNonAscii(int termIndex) {
+    int keyIndex = KEY_LENGTH * termIndex;
+    return ((keys[keyIndex] | keys[keyIndex + 1]) & 0x8080808080808080L) != 0;
+  }
+
+  long getFieldHash(int termIndex) {
+    return keys[KEY_LENGTH * termIndex + 2];
+  }
+
+  String getWord(int termIndex) {
+    if (keys[KEY_LENGTH * termIndex + 1] == EXTERNAL) {
+      int length = getLength(termIndex) - 1 - WordTokenizer.FIELD_HASH_BYTES;
+      return new String(content.bytes, getOffset(termIndex), length, UTF_8);
     }
+    int offset = content.size;
+    appendWordPart(content, keys[KEY_LENGTH * termIndex]);
+    appendWordPart(content, keys[KEY_LENGTH * termIndex + 1]);
+    String word = new String(content.bytes, offset, content.size - offset, UTF_8);
+    content.size = offset;
+    return word;
+  }
+
+  /** Replaces the word of a term, and keeps its field. */
+  void setWord(int termIndex, String word) {
+    byte[] bytes = word.getBytes(UTF_8);
+    int length = Math.min(bytes.length, WordTokenizer.MAX_WORD_BYTES);
+    System.arraycopy(bytes, 0, content.reserve(length + MAX_INLINE_BYTES), content.size, length);
+    int end = count;
+    count = termIndex;
+    addWord(length, getFieldHash(termIndex));
     count = end;
+  }
+
+  boolean isSeparator(int termIndex) {
+    return keys[KEY_LENGTH * termIndex] == INTERNAL_MARKER && keys[KEY_LENGTH * termIndex + 1] == 0;
   }
 
   /** Makes every term external, for a reader that needs its bytes. */

@@ -21,7 +21,7 @@ public final class TextAnalyzer implements WordAnalyzer {
   /** The Java release that 0.1.0 ran on. */
   private static final int FIRST_JAVA_RELEASE = 25;
 
-  /** Counts the changes of the analysis, or of Lucene's filters, that give a text other terms. */
+  /** Counts the changes of the analysis, or of its libraries, that give a text other terms. */
   private static final long TOKENIZER_REVISION = 5;
 
   /** Marks the term version of an index that needs a {@link PathMatcher}. */
@@ -36,7 +36,7 @@ public final class TextAnalyzer implements WordAnalyzer {
   private final long[] selectedHashes;
   private final PathMatcher.@Nullable Node pathTree;
 
-  private final boolean foldsAccents;
+  final FieldForms forms;
   private final ValueFields valueFields;
 
   public TextAnalyzer(IndexDefinition definition) {
@@ -48,10 +48,11 @@ public final class TextAnalyzer implements WordAnalyzer {
   }
 
   public TextAnalyzer(List<String> fields, TextIndexOptions options) {
-    foldsAccents = options.foldsAccents();
+
     valueFields = new ValueFields(options.valueFields());
     selectsAll = fields.contains("*");
     this.fields = fields.stream().filter(field -> !field.equals("*")).toList();
+    forms = new FieldForms(this.fields, options);
     selectedHashes = new long[this.fields.size()];
     Arrays.setAll(
         selectedHashes, index -> StringValueCursor.computeFieldHash(this.fields.get(index)));
@@ -66,17 +67,29 @@ public final class TextAnalyzer implements WordAnalyzer {
     while (cursor != null && cursor.advanceValue()) {
       cursor.readWords(terms, Integer.MAX_VALUE);
     }
-    normalizeTerms(terms, startCount);
+    forms.normalizeTerms(terms, startCount);
     if (cursor != null) {
+      appendCodes(document, terms, Integer.MAX_VALUE, () -> {});
       PartitionTerms.appendTerm(document.id(), terms);
     }
     return cursor != null;
   }
 
-  /** Applies the index's analyzer to the tokenized words from {@code start} on. */
-  void normalizeTerms(TermList terms, int start) {
-    if (foldsAccents) {
-      terms.mapNonAsciiWords(start, AccentFolder::foldWord);
+  /**
+   * Appends the phonetic codes of the words. They follow all words, so that a phrase of either kind
+   * has consecutive positions. Runs {@code consumer} after each part of a value.
+   */
+  private void appendCodes(Document document, TermList terms, int termLimit, Runnable consumer) {
+    StringValueCursor cursor = forms.hasCodes() ? openCursor(document) : null;
+    while (cursor != null && cursor.advanceValue()) {
+      WordForm form = forms.getForm(cursor.getFieldHash());
+      while (form.hasCodes() && cursor.isInsideValue()) {
+        int start = terms.count;
+        cursor.readWords(terms, termLimit);
+        forms.normalizeTerms(terms, start);
+        form.encodeTerms(terms, start);
+        consumer.run();
+      }
     }
   }
 
@@ -132,10 +145,18 @@ public final class TextAnalyzer implements WordAnalyzer {
       while (cursor.isInsideValue() || cursor.advanceValue()) {
         terms.clear();
         cursor.readWords(terms, CHUNK_TERM_COUNT);
-        normalizeTerms(terms, 0);
+        forms.normalizeTerms(terms, 0);
         consumer.run();
       }
       terms.clear();
+      appendCodes(
+          document,
+          terms,
+          CHUNK_TERM_COUNT,
+          () -> {
+            consumer.run();
+            terms.clear();
+          });
       PartitionTerms.appendTerm(document.id(), terms);
       consumer.run();
     }

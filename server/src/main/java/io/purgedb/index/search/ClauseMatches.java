@@ -68,9 +68,12 @@ final class ClauseMatches {
       return NONE;
     }
     TermQuery lastWord = words.getLast();
-    if (lastWord.phraseEditCount > 0) {
+    if (lastWord.phraseEditCount > 0 || lastWord.slop > 0) {
       DocumentSet similar =
-          searchScope.restrictSet(FuzzyPhrase.findDocuments(words, reader, scope));
+          searchScope.restrictSet(
+              lastWord.slop > 0
+                  ? NearWords.findDocuments(words, reader, scope)
+                  : FuzzyPhrase.findDocuments(words, reader, scope));
       return new ClauseMatches(similar.getSize(), similar, similar, List.of());
     }
     Long2ObjectMap<List<TermPostings>> leadingPostings = new Long2ObjectOpenHashMap<>(0);

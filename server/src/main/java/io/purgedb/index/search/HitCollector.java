@@ -121,7 +121,8 @@ final class HitCollector {
       possibleCount += part.getPossibleMatches().getSize();
     }
 
-    weights = Objects.requireNonNullElseGet(request.weights(), statistics::computeWeights);
+    weights =
+        Objects.requireNonNullElseGet(request.weights(), () -> statistics.computeWeights(clauses));
     facets = request.facets().createCounts();
     long requestedLimit = (long) request.countLimitPerShard() * shardCount;
     boolean isCheap =

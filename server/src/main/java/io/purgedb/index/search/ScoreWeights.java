@@ -1,8 +1,10 @@
 package io.purgedb.index.search;
 
+import io.purgedb.index.analysis.Query;
 import io.purgedb.index.postings.LengthCodes;
 import io.purgedb.index.postings.Shares;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The statistics of BM25, with Lucene's formula and constants. Equal weights give a document the
@@ -33,11 +35,13 @@ public record ScoreWeights(int averageLength, float[] inverseFrequencies) {
       return new Statistics(1, ASSUMED_AVERAGE_LENGTH, new long[documentFrequencies.length]);
     }
 
-    public ScoreWeights computeWeights() {
+    /** Includes the boosts of {@code scoredClauses}. */
+    public ScoreWeights computeWeights(List<Query> scoredClauses) {
       float[] weights = new float[documentFrequencies.length];
       for (int clause = 0; clause < weights.length; clause++) {
         double frequency = documentFrequencies[clause] + 0.5;
         weights[clause] = (float) StrictMath.log1p((documentCount + 1 - frequency) / frequency);
+        weights[clause] *= scoredClauses.get(clause).getWords().getFirst().boost;
       }
       int length = (int) Math.max(1, Math.round((double) totalLength / Math.max(1, documentCount)));
       return new ScoreWeights(LengthCodes.decodeLength(LengthCodes.encodeLength(length)), weights);

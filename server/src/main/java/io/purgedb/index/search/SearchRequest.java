@@ -59,7 +59,7 @@ public record SearchRequest(
   boolean mayTakeLong() {
     List<TermQuery> words = query.listWords();
     for (TermQuery word : words) {
-      if (!word.isExact() || word.phraseEditCount > 0) {
+      if (!word.isExact() || word.phraseEditCount > 0 || word.slop > 0) {
         return true;
       }
     }

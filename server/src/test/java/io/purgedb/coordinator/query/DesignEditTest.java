@@ -92,7 +92,7 @@ final class DesignEditTest {
                     DESIGN_ID,
                     "text",
                     new SearchOptions(
-                        "asthma", new Partition(name), 5, List.of(), List.of(), 0, List.of()),
+                        "asthma", null, new Partition(name), 5, List.of(), List.of(), 0, List.of()),
                     null,
                     null));
 
@@ -115,7 +115,7 @@ final class DesignEditTest {
                     DESIGN_ID,
                     "text",
                     new SearchOptions(
-                        "asthma", new Partition("c"), 5, List.of(), List.of(), 0, List.of()),
+                        "asthma", null, new Partition("c"), 5, List.of(), List.of(), 0, List.of()),
                     null,
                     null));
 

@@ -30,30 +30,91 @@ final class BruteForceSearch {
   private record Occurrences(int[] frequencies, int documentFrequency) {}
 
   private final List<Corpus.Entry> entries;
-  private final IdentityHashMap<Expression.Text, Occurrences> occurrences = new IdentityHashMap<>();
+  private final IdentityHashMap<Expression, Occurrences> occurrences = new IdentityHashMap<>();
   private final List<Occurrences> scoredClauses = new ArrayList<>();
+  private final List<Double> boosts = new ArrayList<>();
   private final Expression query;
 
   BruteForceSearch(Expression query, List<Corpus.Entry> entries) {
     this.query = query;
     this.entries = entries;
-    scanClauses(query, true);
+    scanClauses(query, true, 1);
   }
 
-  private void scanClauses(Expression expression, boolean isScored) {
+  private void scanClauses(Expression expression, boolean isScored, double boost) {
     switch (expression) {
-      case Expression.Text text -> {
-        occurrences.put(text, findOccurrences(text));
-        if (isScored) {
-          scoredClauses.add(occurrences.get(text));
-        }
+      case Expression.Text text -> addClause(text, findOccurrences(text), isScored, boost);
+      case Expression.Proximity proximity -> {
+        scanClauses(proximity.exact(), isScored, boost);
+        addClause(proximity, findNearOccurrences(proximity), isScored, boost);
       }
-      case Expression.Fuzzy fuzzy -> fuzzy.distances().forEach(text -> scanClauses(text, isScored));
-      case Expression.Not not -> scanClauses(not.operand(), !isScored);
+      case Expression.Boost(Expression operand, double factor) ->
+          scanClauses(operand, isScored, boost * factor);
+      case Expression.Fuzzy fuzzy ->
+          fuzzy.distances().forEach(text -> scanClauses(text, isScored, boost));
+      case Expression.Not not -> scanClauses(not.operand(), !isScored, boost);
       case Expression.Combination combination ->
-          combination.operands().forEach(operand -> scanClauses(operand, isScored));
+          combination.operands().forEach(operand -> scanClauses(operand, isScored, boost));
       case Expression.Filter _ -> {}
     }
+  }
+
+  private void addClause(Expression clause, Occurrences found, boolean isScored, double boost) {
+    occurrences.put(clause, found);
+    if (isScored) {
+      scoredClauses.add(found);
+      boosts.add(boost);
+    }
+  }
+
+  /** The elements of an array follow each other, with one position between them. */
+  private Occurrences findNearOccurrences(Expression.Proximity proximity) {
+    int field = proximity.exact().field();
+    int[] frequencies = new int[entries.size()];
+    for (int index = 0; index < frequencies.length; index++) {
+      List<Corpus.Value> values = entries.get(index).values();
+      List<Integer> text = new ArrayList<>();
+      for (int valueIndex = 0; valueIndex < values.size(); valueIndex++) {
+        Corpus.Value value = values.get(valueIndex);
+        if (field == Expression.ANY_FIELD || field == value.field()) {
+          Arrays.stream(value.words()).forEach(text::add);
+          text.add(-1);
+        }
+        if (!continuesField(values, valueIndex + 1)) {
+          frequencies[index] |= assignPositions(proximity, text, new ArrayList<>()) ? 1 : 0;
+          text.clear();
+        }
+      }
+    }
+    return new Occurrences(frequencies, Arrays.stream(frequencies).sum());
+  }
+
+  /** Tries every position for the next word of the query after those in {@code assigned}. */
+  private static boolean assignPositions(
+      Expression.Proximity proximity, List<Integer> text, List<Integer> assigned) {
+    int word = assigned.size();
+    if (word == proximity.exact().words().size()) {
+      return true;
+    }
+    int start = 0;
+    int end = text.size();
+    for (int earlier = 0; earlier < word; earlier++) {
+      int expectedPosition = assigned.get(earlier) - earlier + word;
+      start = Math.max(start, expectedPosition - proximity.slop());
+      end = Math.min(end, expectedPosition + proximity.slop() + 1);
+    }
+    for (int position = start; position < end; position++) {
+      if (text.get(position) >= 0
+          && proximity.exact().words().get(word).get(text.get(position))
+          && !assigned.contains(position)) {
+        assigned.add(position);
+        if (assignPositions(proximity, text, assigned)) {
+          return true;
+        }
+        assigned.removeLast();
+      }
+    }
+    return false;
   }
 
   private Occurrences findOccurrences(Expression.Text text) {
@@ -145,7 +206,11 @@ final class BruteForceSearch {
         for (int clause = 0; clause < frequencies.length; clause++) {
           int frequency = scoredClauses.get(clause).frequencies[index];
           frequencies[clause] = frequency;
-          score += weights.inverseFrequencies[clause] * frequency / (frequency + saturation);
+          score +=
+              boosts.get(clause)
+                  * weights.inverseFrequencies[clause]
+                  * frequency
+                  / (frequency + saturation);
         }
         int scoredLength = Arrays.stream(frequencies).sum() == 0 ? 0 : length;
         matches.put(
@@ -158,7 +223,9 @@ final class BruteForceSearch {
 
   private boolean matchesEntry(Expression expression, int index) {
     return switch (expression) {
-      case Expression.Text text -> occurrences.get(text).frequencies[index] > 0;
+      case Expression.Text _, Expression.Proximity _ ->
+          occurrences.get(expression).frequencies[index] > 0;
+      case Expression.Boost boost -> matchesEntry(boost.operand(), index);
       case Expression.Fuzzy fuzzy -> matchesEntry(fuzzy.distances().getLast(), index);
       case Expression.Filter filter -> filter.test().test(entries.get(index));
       case Expression.Not not -> !matchesEntry(not.operand(), index);

@@ -23,6 +23,23 @@ sealed interface Expression {
   /** Matches as the last of {@code distances}, and scores as their sum. */
   record Fuzzy(String formatQuery, List<Text> distances) implements Expression {}
 
+  /** Matches as {@code exact} does with its words moved by {@code slop}, and scores as both. */
+  record Proximity(Text exact, int slop) implements Expression {
+    @Override
+    public String formatQuery() {
+      return exact.formatQuery() + "~" + slop;
+    }
+  }
+
+  /** Multiplies the scores of {@code operand}. */
+  record Boost(Expression operand, double factor) implements Expression {
+    @Override
+    public String formatQuery() {
+      return (operand instanceof Boost ? "(%s)^%s" : "%s^%s")
+          .formatted(operand.formatQuery(), factor);
+    }
+  }
+
   /** A test of value fields, which adds nothing to a score. */
   record Filter(String formatQuery, Predicate<Corpus.Entry> test) implements Expression {}
 

@@ -98,6 +98,8 @@ final class PageChecker {
       case Expression.Text text -> text.words().size() > 1;
       case Expression.Fuzzy _ -> false;
       case Expression.Filter filter -> !filter.formatQuery().equals("*:*");
+      case Expression.Proximity proximity -> hasPhraseOrRange(proximity.exact());
+      case Expression.Boost boost -> hasPhraseOrRange(boost.operand());
       case Expression.Not not -> hasPhraseOrRange(not.operand());
       case Expression.Combination combination ->
           combination.operands().stream().anyMatch(PageChecker::hasPhraseOrRange);

@@ -51,6 +51,26 @@ record SearchGenerator(
   }
 
   private Expression drawExpression(int depth) {
+    Expression expression = drawUnboostedExpression(depth);
+    return random.nextInt(10) == 0
+        ? new Expression.Boost(expression, drawElement(List.of(0.25, 0.7, 2.0, 5.0)))
+        : expression;
+  }
+
+  /** Takes words of an excerpt in any order, and sometimes twice. */
+  private Expression drawProximity(int field, Corpus.Value value) {
+    if (Corpus.FIELDS.get(value.field()).equals("code")) {
+      // By itself, the second word of a code is a number.
+      return createText(field, value);
+    }
+    int[] excerpt = drawExcerpt(new Corpus.Value(0, value.words()), 6).words();
+    int[] words =
+        random.ints(random.nextInt(2, 5), 0, excerpt.length).map(index -> excerpt[index]).toArray();
+    return new Expression.Proximity(
+        createText(field, new Corpus.Value(0, words)), drawElement(List.of(1, 2, 3, 5, 12)));
+  }
+
+  private Expression drawUnboostedExpression(int depth) {
     if (depth == 3 || random.nextInt(2 + 4 * depth) > 0) {
       return random.nextInt(25) == 0 ? new Expression.Not(drawClause()) : drawClause();
     }
@@ -78,7 +98,8 @@ record SearchGenerator(
           case 1, 2, 3 -> value.field();
           default -> Expression.ANY_FIELD;
         };
-    return switch (random.nextInt(20)) {
+    return switch (random.nextInt(23)) {
+      case 20, 21, 22 -> drawProximity(field, value);
       case 0 -> drawFilter();
       case 1 -> drawFuzzyTerm(field);
       case 2 -> createPrefix(field, drawExcerpt(value, 1));
