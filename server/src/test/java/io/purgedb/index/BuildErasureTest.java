@@ -14,6 +14,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import io.purgedb.script.Script;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -138,6 +139,26 @@ class BuildErasureTest {
 
     assertThat(fixture.getStatus(INDEX_ID).pendingChangeCount()).isPositive();
     assertThat(fixture.indexDisk.findFilesContaining(MARKER)).isEmpty();
+  }
+
+  @Test
+  void laggingViewRewritesNoSegmentWithoutAPurge() {
+    IndexFixture fixture = new IndexFixture(1, IndexFixture.createConfig(40, 0, 1000));
+    fixture.setDefinitions(List.of(createView("_count")));
+    fixture.write("patient", MARKER);
+    // The segment of these is too large for a merge with those of the backlog.
+    IntStream.range(0, 3300).forEach(index -> fixture.write("unchanged" + index, "first"));
+    fixture.scheduler.runFor(IndexFixture.ERASURE_DEADLINE);
+    List<Path> paths = fixture.indexDisk.findFilesContaining(MARKER);
+    assertThat(paths).isNotEmpty();
+    delayOffloadedTasks(fixture);
+
+    fixture.write("patient", "second");
+    IntStream.range(0, 1500).forEach(index -> fixture.write("visit" + index, "first"));
+    fixture.scheduler.runFor(IndexFixture.ERASURE_DEADLINE);
+
+    assertThat(fixture.getStatus(INDEX_ID).pendingChangeCount()).isPositive();
+    assertThat(fixture.indexDisk.findFilesContaining(MARKER)).isEqualTo(paths);
   }
 
   @Test

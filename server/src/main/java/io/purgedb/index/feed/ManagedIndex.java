@@ -211,11 +211,16 @@ public final class ManagedIndex {
         && lastErasure.isDone()
         && nowNanos - lastErasureStartNanos
             >= Math.max(MIN_EXTRA_PASS_INTERVAL_NANOS, resources.config.erasureDeadlineNanos() / 60)
-        && copies.stream()
-            .anyMatch(
-                copy ->
-                    copy.member.copy.getPurgeLog().getSequence()
-                        > erasedPurgeSequences.getOrDefault(copy.member, 0L));
+        && hasUnerasedPurges();
+  }
+
+  /** Returns whether a copy has a purge that no complete pass is known to cover. */
+  private boolean hasUnerasedPurges() {
+    return copies.stream()
+        .anyMatch(
+            copy ->
+                copy.member.copy.getPurgeLog().getSequence()
+                    > erasedPurgeSequences.getOrDefault(copy.member, 0L));
   }
 
   /**
@@ -334,7 +339,7 @@ public final class ManagedIndex {
 
   /**
    * Meets the deadline while a build or a backlog delays the regular pass. Only a complete batch
-   * advances the purge sequence, so this rewrites every file with a removed document.
+   * advances the purge sequence, so after a purge this rewrites every file with a removed document.
    */
   private CompletableFuture<Void> eraseAheadOfScan() {
     return Futures.awaitAll(
@@ -344,7 +349,7 @@ public final class ManagedIndex {
                         CompletableFuture.anyOf(
                             copy.feeder.removePurgedAhead(), awaitCurrentOrRemoval(copy)))
                 .toList())
-        .thenCompose(_ -> segments.expungePurged(true))
+        .thenCompose(_ -> segments.expungePurged(hasUnerasedPurges()))
         .thenCompose(_ -> commitIfChanged());
   }
 
