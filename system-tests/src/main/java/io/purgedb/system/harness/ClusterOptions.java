@@ -38,6 +38,9 @@ public record ClusterOptions(
 
   private static final String KEY_FILE = "encryption.key";
 
+  /** A node computes the administrator's hash for every request of an unknown user too. */
+  private static final int HASH_ITERATION_COUNT = 1000;
+
   public ClusterOptions(
       int nodeCount,
       int workerCount,
@@ -60,7 +63,7 @@ public record ClusterOptions(
     common
         .putObject("admin")
         .put("user", Launcher.USER)
-        .put("password_hash", PasswordHash.create(Launcher.PASSWORD).format());
+        .put("password_hash", PasswordHash.create(Launcher.PASSWORD, HASH_ITERATION_COUNT).format());
     common
         .putObject("cluster")
         .put("secret", UUID.randomUUID().toString())
