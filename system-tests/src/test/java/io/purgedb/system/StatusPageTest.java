@@ -169,7 +169,7 @@ class StatusPageTest extends ThreeNodeTestBase {
     assertThat(getText("#receipts"))
         .contains("1 of the ids never existed.", "Standing: it refuses writes of its targets.")
         .doesNotContain("oldest case");
-    browser.findElement(By.id("older-receipts")).click();
+    pressButton("#older-receipts");
     waitForText("#receipts", name + " oldest case");
     waitForText("#receipts", "must wait for external/warehouse.");
     waitForText("#checkpoints", "external/warehouse " + name);
@@ -203,7 +203,7 @@ class StatusPageTest extends ThreeNodeTestBase {
 
   @Test
   void keepsNoCredentialsAfterTheSessionEnds() {
-    browser.findElement(By.id("sign-out")).click();
+    pressButton("#sign-out");
     submitPassword("mistyped");
     waitForText("#session-error", "incorrect");
     assertThat(countElements(".copy")).isZero();
@@ -235,14 +235,15 @@ class StatusPageTest extends ThreeNodeTestBase {
     browser.findElement(By.cssSelector("option[value='" + database.getName() + "']")).click();
     browser.findElement(By.name("reference")).sendKeys(" case 44 ");
     browser.findElement(By.name("targets")).sendKeys("visit0\nvisit1\n");
-    browser.findElement(By.id("preview-order")).click();
+    pressButton("#preview-order");
     waitForText("#order-result", "Matching documents: 2 (visit0, visit1)");
     assertThat(getText("#order-result")).contains("erased only after its release: 1");
     browser.findElement(By.name("targets")).sendKeys("\n");
     assertThat(browser.findElement(By.id("submit-order")).isDisplayed()).isFalse();
-    browser.findElement(By.id("preview-order")).click();
+    pressButton("#preview-order");
     waitForText("#order-result", "Matching documents: 2");
-    browser.findElement(By.id("submit-order")).click();
+    pressButton("#submit-order");
+    waitForText("#order-result", "is accepted");
     waitForText("#receipts", "held " + database.getName() + " case 44");
 
     browser.findElement(By.name("search")).sendKeys("case 44  \n");
@@ -251,13 +252,13 @@ class StatusPageTest extends ThreeNodeTestBase {
     browser.executeCdpCommand(
         "Browser.setDownloadBehavior",
         Map.of("behavior", "allow", "downloadPath", directory.toString()));
-    browser.findElement(By.className("download")).click();
+    pressButton(".download");
     Path receipt = directory.resolve("receipt-" + getText("#receipts code") + ".json");
     Polling.waitUntil("the download", () -> receipt.toFile().length(), sizeBytes -> sizeBytes > 0);
     assertThat(Files.readString(receipt)).contains("case 44", "signature");
 
     browser.executeScript("getSelection().selectAllChildren(receipts.querySelector('code'))");
-    browser.findElement(By.className("release")).click();
+    pressButton(".release");
     String question = browser.switchTo().alert().getText();
     browser.switchTo().alert().accept();
     assertThat(question)
@@ -302,7 +303,7 @@ class StatusPageTest extends ThreeNodeTestBase {
   void refusesASelectorWithARepeatedMember() {
     fillOrderForm(database.getName(), "leaves_only", "{\"n\":{\"$gte\":100},\"n\":{\"$lte\":105}}");
 
-    browser.findElement(By.id("preview-order")).click();
+    pressButton("#preview-order");
 
     waitForText("#order-result", "repeats a member");
     assertThat(browser.findElement(By.id("submit-order")).isDisplayed()).isFalse();
@@ -330,14 +331,14 @@ class StatusPageTest extends ThreeNodeTestBase {
         };
         """);
 
-    browser.findElement(By.id("preview-order")).click();
+    pressButton("#preview-order");
     waitForText("#order-result", "answered with status 502");
     previewOrder("Erase 1 document in");
     assertThat(getText("#order-result")).contains("Ids that are already purged: 2");
     WebElement button = browser.findElement(By.id("submit-order"));
     assertThat(List.of(button.getCssValue("color"), button.getCssValue("background-color")))
         .containsExactly("rgba(255, 255, 255, 1)", "rgba(179, 38, 30, 1)");
-    button.click();
+    pressButton("#submit-order");
     browser.findElement(By.name("partition")).sendKeys("next");
     browser.executeScript("resumeSubmission()");
 
@@ -355,13 +356,13 @@ class StatusPageTest extends ThreeNodeTestBase {
   }
 
   private void previewOrder(String expectedLabel) {
-    browser.findElement(By.id("preview-order")).click();
+    pressButton("#preview-order");
     waitForText("#order-result", "Matching documents");
     assertThat(getText("#submit-order")).contains(expectedLabel);
   }
 
   private void assertOrderRefused(String documentPath) {
-    browser.findElement(By.id("submit-order")).click();
+    pressButton("#submit-order");
     waitForText("#order-result", "so nothing was erased");
     node.sendUntilDefinite("GET", documentPath, null).expectStatus(200);
   }
@@ -394,7 +395,7 @@ class StatusPageTest extends ThreeNodeTestBase {
     cluster.getNode(1).killProcess();
     cluster.getNode(2).killProcess();
 
-    browser.findElement(By.id("sign-out")).click();
+    pressButton("#sign-out");
 
     waitForText("#session-error", "This browser is signed out.");
     browser.navigate().refresh();
@@ -445,6 +446,14 @@ class StatusPageTest extends ThreeNodeTestBase {
   private void submitOrder(String path, String id, String reference) {
     node.sendUntilDefinite("POST", path, Map.of("ids", List.of(id), "reference", reference))
         .expectStatus(202);
+  }
+
+  /**
+   * Uses the keyboard. A click goes to coordinates that the driver has computed earlier, and misses
+   * without an error if the update of a table has moved the button meanwhile.
+   */
+  private void pressButton(String selector) {
+    browser.findElement(By.cssSelector(selector)).sendKeys(Keys.ENTER);
   }
 
   private int countElements(String selector) {

@@ -63,7 +63,8 @@ public record ClusterOptions(
     common
         .putObject("admin")
         .put("user", Launcher.USER)
-        .put("password_hash", PasswordHash.create(Launcher.PASSWORD, HASH_ITERATION_COUNT).format());
+        .put(
+            "password_hash", PasswordHash.create(Launcher.PASSWORD, HASH_ITERATION_COUNT).format());
     common
         .putObject("cluster")
         .put("secret", UUID.randomUUID().toString())
