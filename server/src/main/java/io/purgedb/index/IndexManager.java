@@ -8,6 +8,7 @@ import io.purgedb.index.feed.IndexCheckpoint;
 import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.index.feed.ManagedIndex;
 import io.purgedb.index.feed.ManagedIndex.FedCopy;
+import io.purgedb.index.feed.SegmentPeers;
 import io.purgedb.index.segment.DirectoryEraser;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.index.segment.IndexResources;
@@ -63,6 +64,7 @@ public final class IndexManager {
   private final Map<ShardStore, List<IndexDefinition>> definitionsByCopy = new HashMap<>();
   private final Map<ShardStore, FieldAnalyzer> fieldAnalyzersByCopy = new HashMap<>();
 
+  private @Nullable SegmentPeers peers;
   private boolean isStarted;
   private boolean isClosed;
 
@@ -76,6 +78,17 @@ public final class IndexManager {
             resources, table, new ViewScanner(resources, scripts, this::rebuildCopies));
     this.erasure = new IndexErasure(resources, table, eraser);
     this.poller = new IndexPoller(resources, table);
+  }
+
+  /** Lets the indexes exchange segments with other copies. Call it before {@link #setCopies}. */
+  public void enableSegmentTransfer(SegmentPeers segmentPeers) {
+    peers = segmentPeers;
+    new SegmentSender(resources, table, segmentPeers).registerMethods();
+  }
+
+  /** Returns the number of documents that the indexes have taken in segments of other copies. */
+  public long getImportedDocumentCount() {
+    return resources.importedDocumentCount;
   }
 
   public IndexQueries getQueries() {
@@ -208,7 +221,7 @@ public final class IndexManager {
       table.indexesByPath.put(path, index);
       resources.haltOnFailure(eraser.awaitErasure(path).thenRun(index::open));
     }
-    CopyFeeders feeders = table.feedersByCopy.computeIfAbsent(copy, _ -> new CopyFeeders());
+    CopyFeeders feeders = table.feedersByCopy.computeIfAbsent(copy, _ -> new CopyFeeders(peers));
     FedCopy fed = index.addCopy(copy, feeders, isFirstCopy, isRebuild);
     Objects.requireNonNull(table.indexesByCopy.get(copy)).add(fed);
     table.invalidateLookup();

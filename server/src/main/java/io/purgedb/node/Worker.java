@@ -153,6 +153,7 @@ public final class Worker {
     replication =
         new Replication(
             loop, rpc, store, metadataService, workerIndex, workerCount, config.replication());
+    indexManager.enableSegmentTransfer(replication.createSegmentPeers());
     queryWorker = new QueryWorker(loop, rpc, store, replication, indexManager, metadataService);
     parts = new WorkerParts(loop, rpc, store, replication, indexManager, metadataService);
     adminWorker = new AdminWorker(parts);

@@ -3,6 +3,7 @@ package io.purgedb.replication;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.ClusterSettings;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.index.feed.SegmentPeers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -11,6 +12,7 @@ import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.bulk.RecordReceiver;
 import io.purgedb.replication.bulk.RecordSender;
+import io.purgedb.replication.bulk.ReplicatedSegmentPeers;
 import io.purgedb.replication.chunk.ChunkClient;
 import io.purgedb.replication.chunk.ChunkMaintenance;
 import io.purgedb.replication.chunk.ChunkReplica;
@@ -237,6 +239,10 @@ public final class Replication implements ChangeCursors {
 
   public RecordReceiver getRecordReceiver() {
     return recordReceiver;
+  }
+
+  public SegmentPeers createSegmentPeers() {
+    return new ReplicatedSegmentPeers(context, copies);
   }
 
   public CheckpointExpiry getExpiry() {

@@ -35,6 +35,7 @@ public enum WorkloadKind {
     if (this == TRANSFERS) {
       return EnumSet.of(
           Event.RECORD_REQUEST,
+          Event.IMPORTED_SEGMENT,
           Event.APPENDED_RECORD,
           Event.EMPTY_DISK,
           Event.MOVE,

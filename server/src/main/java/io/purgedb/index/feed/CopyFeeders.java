@@ -12,8 +12,15 @@ import org.jspecify.annotations.Nullable;
  * taken them. See journal/shared-index-reads.md.
  */
 public final class CopyFeeders {
+  final @Nullable SegmentPeers peers;
+
   private final List<IndexFeeder> feeders = new ArrayList<>();
   private @Nullable IndexFeeder leadingBuild;
+
+  /** With null {@code peers}, the feeders import no segment. */
+  public CopyFeeders(@Nullable SegmentPeers peers) {
+    this.peers = peers;
+  }
 
   void addFeeder(IndexFeeder feeder) {
     feeders.add(feeder);
@@ -28,21 +35,21 @@ public final class CopyFeeders {
   List<IndexFeeder> listFollowers(IndexFeeder reader, long startSequence, long endSequence) {
     List<IndexFeeder> followers = new ArrayList<>(0);
     for (IndexFeeder feeder : feeders) {
-      long sequence = feeder.getReadSequence();
+      long sequence = feeder.batches.getReadSequence();
       if (!feeder.equals(reader)
           && sequence >= startSequence
           && sequence < endSequence
-          && feeder.acceptsOffer()) {
+          && feeder.batches.acceptsOffer()) {
         followers.add(feeder);
       }
     }
     return followers;
   }
 
-  /** Returns {@link IndexFeeder#findOffer} of any feeder. */
+  /** Returns {@link BatchScheduler#findOffer} of any feeder. */
   @Nullable CompletableFuture<Void> findOffer(long endSequence) {
     for (IndexFeeder feeder : feeders) {
-      CompletableFuture<Void> taken = feeder.findOffer(endSequence);
+      CompletableFuture<Void> taken = feeder.batches.findOffer(endSequence);
       if (taken != null) {
         return taken;
       }
@@ -72,7 +79,7 @@ public final class CopyFeeders {
   void resumeBuilds() {
     IndexFeeder feeder = findLeadingBuild();
     if (feeder != null) {
-      feeder.requestBatch();
+      feeder.batches.requestBatch();
     }
   }
 
@@ -82,7 +89,7 @@ public final class CopyFeeders {
       leadingBuild =
           feeders.stream()
               .filter(IndexFeeder::isBuildingContent)
-              .min(Comparator.comparingLong(IndexFeeder::getReadSequence))
+              .min(Comparator.comparingLong(feeder -> feeder.batches.getReadSequence()))
               .orElse(null);
     }
     return leadingBuild;

@@ -6,31 +6,24 @@ import io.purgedb.index.feed.WaiterQueue.WaitListener;
 import io.purgedb.index.feed.WaiterQueue.Waiter;
 import io.purgedb.index.segment.CorruptIndexException;
 import io.purgedb.index.segment.IndexConsumer;
-import io.purgedb.index.segment.IndexConsumer.Batch;
 import io.purgedb.index.segment.IndexConsumer.Commit;
-import io.purgedb.index.segment.IndexConsumer.Origin;
 import io.purgedb.index.segment.IndexConsumer.Position;
+import io.purgedb.index.segment.IndexMember;
 import io.purgedb.index.segment.IndexResources;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one {@link IndexConsumer} current: it feeds it changes, synced or not, and advances its
- * purge checkpoint after each commit. Without queries it feeds rarely, so that one batch covers all
- * the updates of a frequently updated document. It shares such batches with the copy's other
- * feeders ({@link CopyFeeders}).
+ * The state of one copy's {@link IndexConsumer}: its validity, its position, and the requests that
+ * wait for it. A {@link BatchScheduler} feeds it changes, synced or not, and {@link FeederCommits}
+ * advances its purge checkpoint.
  *
  * <p>States: {@code OPENING} becomes {@code READY} with a built commit, and otherwise {@code
  * BUILDING}. That and {@code REBUILDING} become {@code READY} with the first complete batch. An
@@ -39,26 +32,11 @@ import org.slf4j.LoggerFactory;
 public final class IndexFeeder {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexFeeder.class);
 
-  private static final int MAX_COLD_LOAD_COUNT = 32;
-  private static final int MAX_LOADED_BYTES = 16 << 20;
-  private static final int MAX_CONSECUTIVE_BATCH_COUNT = 512;
-
-  /**
-   * A batch that other threads load and analyze has this many slices of an ordinary batch's size.
-   */
-  private static final int OFFLOADED_SLICE_COUNT = 8;
-
-  /** A smaller backlog is not worth the two thread handoffs, for which a query may wait. */
-  private static final int MIN_OFFLOADED_BACKLOG_SLICE_COUNT = 2 * OFFLOADED_SLICE_COUNT;
-
-  private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long MAX_OFFER_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final long STALL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /** Documents for the next batch. {@code taken} completes once they are used or discarded. */
-  private record Offer(
-      SharedDocuments documents, long offeredAtNanos, CompletableFuture<Void> taken) {}
+  final FeederCommits commits;
+  final BatchScheduler batches;
+  final WaiterQueue waiters = new WaiterQueue();
 
   private final IndexResources resources;
   private final CopyFeeders siblings;
@@ -67,44 +45,17 @@ public final class IndexFeeder {
   private final IndexConsumer consumer;
   private final IndexCheckpoint checkpoint;
   private final Consumer<String> invalidationListener;
-  private final WaiterQueue waiters = new WaiterQueue();
-  private final boolean isQueried;
-  private final BatchDeferral deferral;
   private State state;
   private Position position = new Position(0, 0);
 
   /** The index reflects the copy as of this update sequence. */
   private long completeSequence = -1;
 
-  /** The end of the running batch, once its read has started. */
-  private long readSequence;
-
-  private @Nullable Offer offer;
-
-  private int maxColdLoadCount = 1;
   private boolean isOpen;
   private boolean isClosed;
-  private boolean isFeeding;
-
-  /** Completes when the latest batch starts. */
-  private CompletableFuture<Void> batchStart = CompletableFuture.completedFuture(null);
-
-  /** Whether background batches are queued or running, and whether another one should follow. */
-  private boolean isQueued;
-
-  private boolean isBatchRequested;
-
-  /** Whether the running background batches were queued for so long that the worker is behind. */
-  private boolean isLate;
-
-  /** A call of {@link #removePurgedAhead} that waits for the running batch. */
-  private @Nullable CompletableFuture<Void> earlyRemoval;
 
   /** Is set from an early removal of a live document until the next complete batch. */
   private boolean lacksLiveDocuments;
-
-  /** That of the last durable commit. */
-  private @Nullable Origin committedOrigin;
 
   /** {@code invalidationListener} receives the reason for a rebuild, and must close this feeder. */
   IndexFeeder(
@@ -113,8 +64,7 @@ public final class IndexFeeder {
       long indexId,
       Analyzer analyzer,
       CopyFeeders siblings,
-      IndexConsumer consumer,
-      boolean isQueried,
+      IndexMember consumer,
       boolean isRebuild,
       Consumer<String> invalidationListener) {
     this.resources = resources;
@@ -123,11 +73,13 @@ public final class IndexFeeder {
     this.checkpoint = new IndexCheckpoint(copy, indexId, analyzer.getTermVersion());
     this.dependsOnContent = analyzer.dependsOnContent();
     // A view maps its batches far too slowly for other indexes to wait for it.
-    this.siblings = analyzer.mapsDocuments() ? new CopyFeeders() : siblings;
+    this.siblings = analyzer.mapsDocuments() ? new CopyFeeders(null) : siblings;
     this.invalidationListener = invalidationListener;
-    this.isQueried = isQueried;
-    this.deferral = new BatchDeferral(resources, copy, isQueried);
     this.state = isRebuild ? State.REBUILDING : State.OPENING;
+    this.commits = new FeederCommits(this, copy, consumer, checkpoint);
+    SegmentImporter importer =
+        new SegmentImporter(resources, this, consumer, indexId, analyzer, this.siblings.peers);
+    this.batches = new BatchScheduler(resources, this, consumer, this.siblings, importer);
   }
 
   public void open() {
@@ -142,8 +94,8 @@ public final class IndexFeeder {
     }
     if (commit.isPresent()) {
       position = commit.get().position();
-      committedOrigin = commit.get().origin();
-      state = committedOrigin.isBuilt() ? State.READY : State.BUILDING;
+      commits.restoreCommit(commit.get());
+      state = commit.get().origin().isBuilt() ? State.READY : State.BUILDING;
     } else {
       state =
           state == State.REBUILDING || checkpoint.isExpired() ? State.REBUILDING : State.BUILDING;
@@ -157,7 +109,7 @@ public final class IndexFeeder {
     if (!acceptsQueries()) {
       waiters.failQueries(resources.loop.getNanos(), createRefusal());
     }
-    requestBatch();
+    batches.requestBatch();
   }
 
   /**
@@ -187,45 +139,14 @@ public final class IndexFeeder {
     } else if (copy.getUpdateSequence() <= completeSequence) {
       listener.finishWait(null);
     } else if (waiters.tryAdd(new Waiter(copy.getUpdateSequence(), isQuery, nowNanos, listener))) {
-      if (isQuery && isQueried) {
-        // While queries keep the index current, no background batch gets ahead of them.
-        deferral.restartInterval(nowNanos);
-      }
-      requestBatch();
       if (isQuery) {
-        expediteBatch();
+        batches.requestBatchForQuery(nowNanos);
+      } else {
+        batches.requestBatch();
       }
     } else {
       listener.finishWait(createUnavailable("has " + WaiterQueue.MAX_COUNT + " waiting requests"));
     }
-  }
-
-  /**
-   * Removes the documents with a purge that the scan has not reached, before the next batch. The
-   * scan adds what remains of them. The result does not complete if no batch follows.
-   */
-  CompletableFuture<Void> removePurgedAhead() {
-    earlyRemoval = earlyRemoval == null ? new CompletableFuture<>() : earlyRemoval;
-    return earlyRemoval;
-  }
-
-  private CompletableFuture<Void> removePurgedAfter(long sequence) {
-    PurgeScan scan = PurgeScan.scanChanges(copy, consumer, sequence);
-    lacksLiveDocuments |= scan.includesLive();
-    return consumer
-        .applyBatch(
-            new Batch(scan.ordinals(), IntList.of(), LongList.of(), List.of(), 0, position, null))
-        .thenCompose(
-            _ ->
-                scan.isComplete()
-                    ? CompletableFuture.completedFuture(null)
-                    : resources
-                        .queueTask(WorkClass.MAINTENANCE)
-                        .thenCompose(
-                            _ ->
-                                checkValidity()
-                                    ? removePurgedAfter(scan.lastSequence())
-                                    : CompletableFuture.completedFuture(null)));
   }
 
   /** Starts the background work that is due. */
@@ -236,15 +157,7 @@ public final class IndexFeeder {
     if (!waiters.isEmpty()) {
       waiters.failQueries(nowNanos - QUERY_TIMEOUT_NANOS, createUnavailable("is too far behind"));
     }
-    if (offer != null && nowNanos - offer.offeredAtNanos >= MAX_OFFER_AGE_NANOS) {
-      takeOffer();
-    }
-    if (deferral.pollInterval(nowNanos)
-        || state != State.READY
-        || !waiters.isEmpty()
-        || (needsBatch() && !deferral.canDeferChanges(position.updateSequence()))) {
-      requestBatch();
-    }
+    batches.pollWork(nowNanos);
   }
 
   /**
@@ -252,98 +165,37 @@ public final class IndexFeeder {
    * has no backlog, since it may take hours.
    */
   public long startBacklog() {
-    long backlogBytes =
-        state == State.READY ? deferral.estimateExcessBytes(position.updateSequence()) : 0;
-    if (backlogBytes > 0) {
-      requestBatch();
-    }
-    return backlogBytes;
+    return state == State.READY ? batches.startBacklog() : 0;
   }
 
-  boolean isOpen() {
-    return isOpen && !isClosed;
-  }
-
-  /** Returns whether the copy has progress that {@link #extendCommit} cannot record. */
-  boolean needsManifest() {
-    return committedOrigin == null
-        ? checkpoint.isBehind(position.purgeSequence())
-        : state == State.READY && !committedOrigin.isBuilt();
-  }
-
-  /** Commits the applied purges in the copy's log. The segments must be those of the manifest. */
-  void extendCommit() {
-    if (committedOrigin != null) {
-      checkpoint.extendCommit(committedOrigin, position.purgeSequence());
+  /** Records the position after a batch. A complete batch releases the waiters. */
+  void finishBatch(Position appliedPosition, boolean isComplete) {
+    position = appliedPosition;
+    if (isComplete && checkValidity()) {
+      boolean endsBuild = isBuildingContent();
+      state = State.READY;
+      lacksLiveDocuments = false;
+      completeSequence = position.updateSequence();
+      waiters.completeThrough(completeSequence);
+      if (endsBuild) {
+        siblings.resumeBuilds();
+      }
     }
   }
 
-  /** Returns the copy's entry for a manifest, which must wait for the copy's next sync. */
-  Commit prepareCommit() {
-    boolean isBuilt = state == State.READY;
-    return new Commit(checkpoint.recordOrigin(isBuilt), consumer.getCommitPosition());
+  /** Refuses reads until the next complete batch, because a live document has left the index. */
+  void suspendReads() {
+    lacksLiveDocuments = true;
   }
 
-  /** Takes the result of {@link #prepareCommit} once it is durable. */
-  void finishCommit(Commit commit) {
-    committedOrigin = commit.origin();
-    if (checkValidity()) {
-      checkpoint.advanceTo(commit.position().purgeSequence());
-    }
+  /** Returns whether the copy has changed since the last complete batch. */
+  boolean hasChanges() {
+    return copy.getUpdateSequence() > completeSequence;
   }
 
-  /** Returns whether the copy has purges, but no erasure pass has yet released an ordinal. */
-  boolean awaitsFirstErasure() {
-    return copy.getPurgeLog().getSequence() > 0 && !checkpoint.hasReleaseBound();
-  }
-
-  /** Follows an erasure pass that began at {@code updateSequence}, and its commit. */
-  void finishErasure(long updateSequence) {
-    if (checkValidity()) {
-      checkpoint.raiseReleaseBound(updateSequence, committedOrigin);
-    }
-  }
-
-  void requestBatch() {
-    if (!needsBatch()) {
-      return;
-    }
-    if (!waiters.isEmpty()) {
-      startBatch();
-    } else if (isQueued) {
-      isBatchRequested = true;
-    } else if (!awaitsOtherBuild()) {
-      isQueued = true;
-      long queuedAtNanos = resources.loop.getNanos();
-      resources.backgroundBatches.submitTask(
-          () -> {
-            isLate = resources.loop.getNanos() - queuedAtNanos > MAX_QUEUE_DELAY_NANOS;
-            isBatchRequested = true;
-            return runBackgroundBatches(state == State.READY ? MAX_CONSECUTIVE_BATCH_COUNT : 1);
-          });
-    }
-  }
-
-  /**
-   * Only a complete batch advances the purge sequence. Copies that took turns batch by batch might
-   * never get there under load.
-   */
-  private CompletableFuture<Void> runBackgroundBatches(int remainingCount) {
-    boolean isRequested = isBatchRequested;
-    isBatchRequested = false;
-    if (isRequested && remainingCount > 0 && needsBatch() && !awaitsOtherBuild()) {
-      return startBatch().thenCompose(_ -> runBackgroundBatches(remainingCount - 1));
-    }
-    isQueued = false;
-    isLate = false;
-    if (isRequested) {
-      requestBatch();
-    }
-    return CompletableFuture.completedFuture(null);
-  }
-
-  private boolean awaitsOtherBuild() {
-    return isBuildingContent() && !siblings.leadsBuilds(this);
+  /** Returns whether the last batch left some changes unread. */
+  boolean hasIncompleteBatch() {
+    return completeSequence < position.updateSequence();
   }
 
   /** A rebuild and the id index are excluded, because queries have relied on them. */
@@ -351,204 +203,8 @@ public final class IndexFeeder {
     return state == State.BUILDING && dependsOnContent;
   }
 
-  long getReadSequence() {
-    return Math.max(readSequence, position.updateSequence());
-  }
-
-  boolean acceptsOffer() {
-    return offer == null && !waiters.hasQuery();
-  }
-
-  /** Returns when it takes its offer, if that ends at {@code endSequence}; otherwise null. */
-  @Nullable CompletableFuture<Void> findOffer(long endSequence) {
-    return offer != null && offer.documents.endSequence == endSequence ? offer.taken : null;
-  }
-
-  private void offerBatch(BatchReader reader, CompletableFuture<Batch> read, boolean isOffloaded) {
-    List<IndexFeeder> followers =
-        siblings.listFollowers(this, position.updateSequence(), reader.getEndSequence());
-    if (!followers.isEmpty()) {
-      SharedDocuments documents = new SharedDocuments(reader, isOffloaded);
-      read.whenComplete((batch, _) -> documents.finishLoad(batch));
-      WorkClass workClass = selectWorkClass();
-      followers.forEach(follower -> follower.receiveOffer(documents, workClass));
-    }
-  }
-
-  /** Starts a batch in {@code workClass}, so that the feeder that waits for it is not demoted. */
-  private void receiveOffer(SharedDocuments documents, WorkClass workClass) {
-    long nowNanos = resources.loop.getNanos();
-    offer = new Offer(documents, nowNanos, new CompletableFuture<>());
-    deferral.restartInterval(nowNanos);
-    documents.loaded.thenRun(
-        () -> {
-          if (!isFeeding) {
-            startBatch();
-          }
-          CompletableFuture<Void> start = batchStart;
-          if (!start.isDone() && workClass != WorkClass.MAINTENANCE) {
-            resources.queueTask(workClass).thenRun(() -> start.complete(null));
-          }
-        });
-  }
-
-  private @Nullable SharedDocuments takeOffer() {
-    Offer taken = offer;
-    offer = null;
-    if (taken == null) {
-      return null;
-    }
-    taken.taken.complete(null);
-    return taken.documents;
-  }
-
-  private boolean needsBatch() {
-    return isOpen && !isClosed && !isFeeding && copy.getUpdateSequence() > completeSequence;
-  }
-
-  /** Feeds one batch in its turn. The future never fails. */
-  private CompletableFuture<Void> startBatch() {
-    isFeeding = true;
-    batchStart = resources.queueTask(selectWorkClass());
-    return handleOutcome(
-        batchStart
-            .thenCompose(_ -> feedBatch())
-            .whenComplete(
-                (ignored, failure) -> {
-                  isFeeding = false;
-                  readSequence = 0;
-                  if (failure != null) {
-                    takeOffer();
-                    waiters.failAll(createUnavailable("cannot read its copy"));
-                  } else if (offer != null) {
-                    startBatch();
-                  } else if (!waiters.isEmpty()
-                      || completeSequence < position.updateSequence()
-                      || state != State.READY) {
-                    // After a complete batch, new changes wait for a query or for the next poll.
-                    requestBatch();
-                  }
-                }));
-  }
-
-  /** Lets a queued batch inherit the class of the query that has begun to wait for it. */
-  private void expediteBatch() {
-    CompletableFuture<Void> start = batchStart;
-    if (!start.isDone() && resources.loop.shouldYield()) {
-      resources.loop.execute(() -> start.complete(null));
-    } else {
-      start.complete(null);
-    }
-  }
-
-  /**
-   * Writes cause the batches, so those that a query waits for do not use the share of the queries.
-   * A backlog that keeps growing gets a higher class than the bulk writes that cause it.
-   */
-  private WorkClass selectWorkClass() {
-    boolean hasBacklog = state == State.READY && completeSequence < position.updateSequence();
-    if (waiters.hasQuery()) {
-      return WorkClass.BACKLOG;
-    }
-    return hasBacklog && (isLate || deferral.isFarBehind(position.updateSequence()))
-        ? WorkClass.QUERY
-        : WorkClass.MAINTENANCE;
-  }
-
-  private CompletableFuture<Void> feedBatch() {
-    if (!checkValidity()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    CompletableFuture<Void> removal = earlyRemoval;
-    if (removal != null) {
-      earlyRemoval = null;
-      return removePurgedAfter(position.updateSequence()).thenRun(() -> removal.complete(null));
-    }
-    if (consumer.isStalled() || resources.loadedBatchBytes > MAX_LOADED_BYTES) {
-      return resources.loop.delay(STALL_RETRY_NANOS);
-    }
-    if (offer != null && !offer.documents.loaded.isDone()) {
-      return offer.documents.loaded;
-    }
-    CompletableFuture<Void> laggingOffer =
-        offer != null || waiters.hasQuery() ? null : siblings.findOffer(position.updateSequence());
-    if (laggingOffer != null) {
-      // That feeder can share the next batch too, once it has taken the previous one.
-      CompletableFuture<Void> start = new CompletableFuture<>();
-      batchStart = start;
-      laggingOffer
-          .thenCompose(_ -> resources.queueTask(selectWorkClass()))
-          .thenRun(() -> start.complete(null));
-      return start.thenCompose(_ -> feedBatch());
-    }
-    SharedDocuments shared = takeOffer();
-    int sliceDocumentCount = resources.config.maxBatchDocumentCount();
-    boolean isOffloaded =
-        shared != null
-            ? shared.isOffloaded
-            : consumer.canAnalyzeAhead()
-                && copy.estimateChangeCount(position.updateSequence())
-                    >= (long) MIN_OFFLOADED_BACKLOG_SLICE_COUNT * sliceDocumentCount;
-    BatchReader reader =
-        new BatchReader(
-            copy, consumer, sliceDocumentCount * (isOffloaded ? OFFLOADED_SLICE_COUNT : 1), shared);
-    CompletableFuture<Batch> read =
-        isOffloaded
-            ? reader.readBatchOffLoop(position)
-            : reader.readBatch(position, maxColdLoadCount);
-    readSequence = reader.getEndSequence();
-    if (shared == null && !waiters.hasQuery()) {
-      offerBatch(reader, read, isOffloaded);
-    }
-    return read.thenCompose(
-        batch -> {
-          resources.loadedBatchBytes += batch.sizeBytes();
-          return (isOffloaded
-                  ? consumer
-                      .analyzeAhead(batch, sliceDocumentCount)
-                      .thenCompose(slices -> applySlices(slices, reader.isComplete()))
-                  : applyBatch(batch, reader.isComplete()))
-              .whenComplete((_, _) -> resources.loadedBatchBytes -= batch.sizeBytes());
-        });
-  }
-
-  /** Each slice waits for its turn, so a query that begins to wait lends it its class. */
-  private CompletableFuture<Void> applySlices(List<Batch> slices, boolean isComplete) {
-    batchStart = resources.queueTask(selectWorkClass());
-    return batchStart
-        .thenCompose(_ -> applyBatch(slices.getFirst(), isComplete && slices.size() == 1))
-        .thenCompose(
-            _ ->
-                slices.size() > 1 && position.equals(slices.getFirst().position())
-                    ? applySlices(slices.subList(1, slices.size()), isComplete)
-                    : CompletableFuture.completedFuture(null));
-  }
-
-  private CompletableFuture<Void> applyBatch(Batch batch, boolean isComplete) {
-    if (!checkValidity()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    if (!batch.documents().isEmpty()) {
-      long meanBytes = 1 + batch.sizeBytes() / batch.documents().size();
-      maxColdLoadCount =
-          Math.clamp(BatchReader.MAX_BATCH_BYTES / meanBytes, 1, MAX_COLD_LOAD_COUNT);
-    }
-    return consumer
-        .applyBatch(batch)
-        .thenAccept(
-            appliedPosition -> {
-              position = appliedPosition;
-              if (isComplete && position.equals(batch.position()) && checkValidity()) {
-                boolean endsBuild = isBuildingContent();
-                state = State.READY;
-                lacksLiveDocuments = false;
-                completeSequence = position.updateSequence();
-                waiters.completeThrough(completeSequence);
-                if (endsBuild) {
-                  siblings.resumeBuilds();
-                }
-              }
-            });
+  boolean isOpen() {
+    return isOpen && !isClosed;
   }
 
   /** Returns whether the index may be used, and has it rebuilt if the copy has voided it. */
@@ -587,7 +243,7 @@ public final class IndexFeeder {
     }
   }
 
-  private CompletableFuture<Void> handleOutcome(CompletableFuture<Void> task) {
+  CompletableFuture<Void> handleOutcome(CompletableFuture<Void> task) {
     CompletableFuture<Void> handled =
         task.exceptionally(
             failure -> {
@@ -627,7 +283,7 @@ public final class IndexFeeder {
   public void close() {
     isClosed = true;
     siblings.removeFeeder(this);
-    takeOffer();
+    batches.close();
     consumer.close();
     waiters.failAll(createRefusal());
   }
@@ -645,7 +301,7 @@ public final class IndexFeeder {
                 + " changes left");
   }
 
-  private DatabaseException createUnavailable(String reason) {
+  DatabaseException createUnavailable(String reason) {
     return DatabaseException.createUnavailable(checkpoint + " " + reason);
   }
 }

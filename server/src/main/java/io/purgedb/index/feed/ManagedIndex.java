@@ -130,7 +130,6 @@ public final class ManagedIndex {
             analyzer,
             siblings,
             member,
-            member.isQueried(),
             isRebuild,
             reason -> invalidateCopy(copy, reason));
     FedCopy added = new FedCopy(this, member, feeder);
@@ -201,7 +200,8 @@ public final class ManagedIndex {
   private CompletableFuture<Void> startBackgroundErasure(long nowNanos) {
     lastErasureStartNanos = nowNanos;
     // Version 0.1.0 could remove a last leaf without a purge record, so a first pass trusts none.
-    lastErasure = erasePurged(copies.stream().anyMatch(copy -> copy.feeder.awaitsFirstErasure()));
+    lastErasure =
+        erasePurged(copies.stream().anyMatch(copy -> copy.feeder.commits.awaitsFirstErasure()));
     return lastErasure;
   }
 
@@ -311,7 +311,7 @@ public final class ManagedIndex {
     for (FedCopy copy : copies) {
       long updateSequence = copy.member.copy.getUpdateSequence();
       copy.member.registryCountAtErasure = copy.member.copy.getStatistics().registryCount();
-      releases.add(() -> copy.feeder.finishErasure(updateSequence));
+      releases.add(() -> copy.feeder.commits.finishErasure(updateSequence));
     }
     CompletableFuture<Void> catchUp =
         Futures.awaitAll(
@@ -347,7 +347,7 @@ public final class ManagedIndex {
                 .map(
                     copy ->
                         CompletableFuture.anyOf(
-                            copy.feeder.removePurgedAhead(), awaitCurrentOrRemoval(copy)))
+                            copy.feeder.batches.removePurgedAhead(), awaitCurrentOrRemoval(copy)))
                 .toList())
         .thenCompose(_ -> segments.expungePurged(hasUnerasedPurges()))
         .thenCompose(_ -> commitIfChanged());
@@ -374,12 +374,12 @@ public final class ManagedIndex {
     }
     List<FedCopy> openCopies = copies.stream().filter(copy -> copy.feeder.isOpen()).toList();
     if (!segments.needsCommit()
-        && openCopies.stream().noneMatch(copy -> copy.feeder.needsManifest())) {
-      openCopies.forEach(copy -> copy.feeder.extendCommit());
+        && openCopies.stream().noneMatch(copy -> copy.feeder.commits.needsManifest())) {
+      openCopies.forEach(copy -> copy.feeder.commits.extendCommit());
       return CompletableFuture.completedFuture(null);
     }
     Map<Integer, Commit> commits = new TreeMap<>();
-    openCopies.forEach(copy -> commits.put(copy.member.shard, copy.feeder.prepareCommit()));
+    openCopies.forEach(copy -> commits.put(copy.member.shard, copy.feeder.commits.prepareCommit()));
     CompletableFuture<Void> copySync =
         Futures.awaitAll(openCopies.stream().map(copy -> copy.member.copy.awaitSync()).toList());
     return segments
@@ -387,7 +387,8 @@ public final class ManagedIndex {
         .thenRun(
             () -> {
               for (FedCopy copy : openCopies) {
-                copy.feeder.finishCommit(Objects.requireNonNull(commits.get(copy.member.shard)));
+                copy.feeder.commits.finishCommit(
+                    Objects.requireNonNull(commits.get(copy.member.shard)));
               }
             });
   }

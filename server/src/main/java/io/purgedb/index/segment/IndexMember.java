@@ -6,6 +6,7 @@ import io.purgedb.index.segment.Segment.Section;
 import io.purgedb.model.Document;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,14 @@ public final class IndexMember implements IndexConsumer {
   private Function<Commit, Optional<Commit>> validator = _ -> Optional.empty();
   private @Nullable Commit storedCommit;
   private Optional<Commit> restoredCommit = Optional.empty();
+
+  /**
+   * The end of the last import. A document whose latest change is at or below it is current if it
+   * has a location, or is one of {@link #excludedOrdinals}.
+   */
+  private long importedSequence;
+
+  private BitSet excludedOrdinals = new BitSet(0);
 
   IndexMember(SegmentIndex index, Analyzer analyzer, ShardStore copy, boolean isFirstCopy) {
     this.isFirstCopy = isFirstCopy;
@@ -92,6 +101,20 @@ public final class IndexMember implements IndexConsumer {
         : analyzer.acceptsFlags(copy.getFlags(ordinal));
   }
 
+  public SegmentImport createImport() {
+    return index.createImport(this);
+  }
+
+  void recordImport(SegmentImport.Changes changes) {
+    importedSequence = changes.emptySection().updateSequence();
+    excludedOrdinals = changes.excludedOrdinals();
+  }
+
+  /** Returns the section of a segment that has the member's states as of {@code updateSequence}. */
+  public Section createEmptySection(long updateSequence) {
+    return new Section(shard, 0, 0, buildId, updateSequence, position.purgeSequence());
+  }
+
   @Override
   public void startBuild(long newBuildId, Position initialPosition) {
     buildId = newBuildId;
@@ -103,6 +126,11 @@ public final class IndexMember implements IndexConsumer {
     // An offloaded installation may run now, but it changes no location from or to zero.
     if (!analyzer.acceptsFlags(flags)) {
       return locations.containsOrdinal(ordinal) ? Action.REMOVE : Action.SKIP;
+    }
+    if (importedSequence > position.updateSequence()
+        && copy.getUpdateSequence(ordinal) <= importedSequence
+        && (locations.containsOrdinal(ordinal) || excludedOrdinals.get(ordinal))) {
+      return Action.SKIP;
     }
     return analyzer.dependsOnContent() || !locations.containsOrdinal(ordinal)
         ? Action.REINDEX

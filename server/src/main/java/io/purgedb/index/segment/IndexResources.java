@@ -29,6 +29,7 @@ public final class IndexResources {
   public final EventLoop loop;
   final FileSystem fileSystem;
   public final IndexConfig config;
+  public final TransferLimits transferLimits;
   final CachedRegionReader cachedReader;
   final ReopeningFileSystem fileCache;
 
@@ -37,6 +38,9 @@ public final class IndexResources {
 
   /** Limits the batches that no query waits for. */
   public final TaskLimiter backgroundBatches = new TaskLimiter(4);
+
+  /** Limits the segments that are being received, each of which occupies a core of its source. */
+  public final TaskLimiter imports = new TaskLimiter(3);
 
   final TaskLimiter merges = new TaskLimiter(2);
 
@@ -61,6 +65,11 @@ public final class IndexResources {
   /** The total size of the documents that are loaded, but not yet in a buffer. */
   public long loadedBatchBytes;
 
+  /** The numbers of the started segment imports, and of the documents of the finished ones. */
+  public int importCount;
+
+  public long importedDocumentCount;
+
   /** The total size of the buffers that await their flush. */
   long frozenBufferBytes;
 
@@ -71,6 +80,7 @@ public final class IndexResources {
     this.loop = loop;
     this.fileSystem = fileSystem;
     this.config = config;
+    this.transferLimits = TransferLimits.createFor(config);
     this.nextExtraPassNanos = loop.getNanos();
     this.cachedReader = new CachedRegionReader(loop);
     this.fileCache =

@@ -24,7 +24,7 @@ public final class LocationTable {
 
   private long sizeBytes;
 
-  boolean containsOrdinal(int ordinal) {
+  public boolean containsOrdinal(int ordinal) {
     return getLocation(ordinal) != 0;
   }
 

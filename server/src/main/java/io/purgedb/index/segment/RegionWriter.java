@@ -6,16 +6,41 @@ import io.purgedb.runtime.io.FileHandle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** Appends the regions of a segment file; see {@link RegionReader}. Blocks. */
+/** Appends the regions of a segment; see {@link RegionReader}. Blocks. */
 final class RegionWriter {
+  /** Receives the bytes of a segment in order. */
+  interface Sink {
+    void writeBytes(ByteBuffer bytes, long offset) throws IOException;
+
+    default void finishSegment(long sizeBytes) throws IOException {}
+  }
+
+  private record FileSink(FileHandle file) implements Sink {
+    @Override
+    public void writeBytes(ByteBuffer bytes, long offset) throws IOException {
+      file.write(bytes, offset);
+    }
+
+    /** Erases the rest of a reused file, and syncs the file. */
+    @Override
+    public void finishSegment(long sizeBytes) throws IOException {
+      FileEraser.eraseTail(file, sizeBytes);
+      file.sync();
+    }
+  }
+
   private static final int WRITE_SIZE_BYTES = 128 << 10;
 
-  private final FileHandle file;
+  private final Sink sink;
   private final ByteBuilder output = new ByteBuilder(4096);
   private long writtenBytes;
 
   RegionWriter(FileHandle file) {
-    this.file = file;
+    this(new FileSink(file));
+  }
+
+  RegionWriter(Sink sink) {
+    this.sink = sink;
   }
 
   /** Returns the file offset of the next region. */
@@ -39,15 +64,13 @@ final class RegionWriter {
     output.append(regions.bytes, 0, regions.size);
   }
 
-  /** Erases the rest of a reused file, and syncs the file. */
   void finishFile() throws IOException {
     writeOutput();
-    FileEraser.eraseTail(file, writtenBytes);
-    file.sync();
+    sink.finishSegment(writtenBytes);
   }
 
   private void writeOutput() throws IOException {
-    file.write(ByteBuffer.wrap(output.bytes, 0, output.size), writtenBytes);
+    sink.writeBytes(ByteBuffer.wrap(output.bytes, 0, output.size), writtenBytes);
     writtenBytes += output.size;
     output.size = 0;
   }

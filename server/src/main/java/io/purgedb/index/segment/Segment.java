@@ -154,7 +154,7 @@ public final class Segment extends IndexPart {
     }
   }
 
-  static int getVersion(Analyzer analyzer) {
+  public static int getVersion(Analyzer analyzer) {
     return analyzer.isOrderedByTerm() ? TERM_ORDER_VERSION : TEXT_VERSION;
   }
 

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Writes the live documents of some parts as one segment: a flush has one buffer as its input, and
@@ -30,6 +31,7 @@ final class SegmentBuilder {
   private final Analyzer analyzer;
   private final List<? extends IndexPart> inputs;
   private final long[][] liveBits;
+  private final IntUnaryOperator mapOrdinal;
 
   /** A section without documents for each member, in shard order. */
   private final List<Section> emptySections = new ArrayList<>();
@@ -40,6 +42,7 @@ final class SegmentBuilder {
       Analyzer analyzer, List<? extends IndexPart> inputs, Collection<IndexMember> members) {
     this.analyzer = analyzer;
     this.inputs = inputs;
+    mapOrdinal = IntUnaryOperator.identity();
     liveBits = inputs.stream().map(input -> input.liveBits.clone()).toArray(long[][]::new);
     for (IndexMember member : members) {
       long updateSequence =
@@ -54,8 +57,39 @@ final class SegmentBuilder {
     outputCount = inputs.stream().mapToInt(input -> input.liveCount).sum();
   }
 
+  /**
+   * Takes the documents with {@code selectedBits} instead, which belong to one shard.
+   *
+   * @param mapOrdinal yields the ordinal that the output stores for one of the inputs
+   */
+  SegmentBuilder(
+      Analyzer analyzer,
+      List<Segment> inputs,
+      long[][] selectedBits,
+      Section emptySection,
+      IntUnaryOperator mapOrdinal) {
+    this.analyzer = analyzer;
+    this.inputs = inputs;
+    this.liveBits = selectedBits;
+    this.mapOrdinal = mapOrdinal;
+    emptySections.add(emptySection);
+    outputCount =
+        Arrays.stream(selectedBits).flatMapToLong(Arrays::stream).mapToInt(Long::bitCount).sum();
+  }
+
   /** Returns the metadata of the new segment. */
   byte[] build(FileHandle file, int blockSizeBytes, AtomicBoolean isCancelled) throws IOException {
+    Build build = startBuild(new RegionWriter(file), blockSizeBytes);
+    while (build.writeNextTerm()) {
+      if (isCancelled.get()) {
+        throw new IndexClosedException();
+      }
+    }
+    return build.finishSegment();
+  }
+
+  /** Starts a build that the caller continues term by term, on one thread at a time. */
+  Build startBuild(RegionWriter output, int blockSizeBytes) throws IOException {
     // The live documents in input order, each as the index of its input above its number there.
     int[] sources = new int[outputCount];
     char[] shards = new char[outputCount];
@@ -69,32 +103,92 @@ final class SegmentBuilder {
       }
     }
     List<Section> sections = createSections(shards);
-    RegionWriter output = new RegionWriter(file);
-    boolean isText = !analyzer.isOrderedByTerm();
     int[] partitionHashes =
-        isText ? sortByShardAndPartition(sources, shards, sections) : new int[0];
-    byte[] lengthCodes = new byte[partitionHashes.length];
-    char[] keyPrefixes = new char[partitionHashes.length];
-    for (int number = 0; number < lengthCodes.length; number++) {
-      IndexPart input = inputs.get(getInput(sources[number]));
-      lengthCodes[number] = input.lengthCodes[getNumber(sources[number])];
-      keyPrefixes[number] = input.keyPrefixes[getNumber(sources[number])];
+        analyzer.isOrderedByTerm()
+            ? new int[0]
+            : sortByShardAndPartition(sources, shards, sections);
+    return new Build(output, blockSizeBytes, sources, sections, partitionHashes);
+  }
+
+  /** A segment that is being written. */
+  final class Build {
+    private final RegionWriter output;
+    private final int[] sources;
+
+    /** {@link #sources} in the order of the output, which may be that of their terms. */
+    private final int[] orderedSources;
+
+    private final List<Section> sections;
+    private final int[] partitionHashes;
+    private final byte[] lengthCodes;
+    private final char[] keyPrefixes;
+    private final SegmentWriter writer;
+    private final TermMerger merger;
+    private final boolean isOrderedByTerm = analyzer.isOrderedByTerm();
+
+    private Build(
+        RegionWriter output,
+        int blockSizeBytes,
+        int[] sources,
+        List<Section> sections,
+        int[] partitionHashes) {
+      this.output = output;
+      this.sources = sources;
+      this.sections = sections;
+      this.partitionHashes = partitionHashes;
+      orderedSources = isOrderedByTerm ? new int[outputCount] : sources;
+      lengthCodes = new byte[partitionHashes.length];
+      keyPrefixes = new char[partitionHashes.length];
+      for (int number = 0; number < lengthCodes.length; number++) {
+        IndexPart input = inputs.get(getInput(sources[number]));
+        lengthCodes[number] = input.lengthCodes[getNumber(sources[number])];
+        keyPrefixes[number] = input.keyPrefixes[getNumber(sources[number])];
+      }
+      writer =
+          new SegmentWriter(
+              output, blockSizeBytes, analyzer.getSuffixLength(), allocateFilter(), lengthCodes);
+      int[][] newNumbers = computeNewNumbers(sources);
+      List<TermIterator> terms = new ArrayList<>();
+      for (int input = 0; input < newNumbers.length; input++) {
+        terms.add(inputs.get(input).iterateTerms(newNumbers[input]));
+      }
+      merger = new TermMerger(terms);
     }
-    SegmentWriter writer =
-        new SegmentWriter(
-            output, blockSizeBytes, analyzer.getSuffixLength(), allocateFilter(), lengthCodes);
-    ByteBuilder metadata = finishTerms(writer, mergeTerms(sources, writer, isCancelled), sections);
-    if (isText) {
-      writer.addTextColumns(
-          metadata,
-          lengthCodes,
-          keyPrefixes,
-          partitionHashes,
-          copyValues(sources, output),
-          writeColumns(sources, output));
+
+    /** Returns false if the inputs have no further term. */
+    boolean writeNextTerm() throws IOException {
+      TermIterator next = merger.readNextTerm();
+      if (next == null) {
+        return false;
+      }
+      int firstNumber = merger.getFirstNumber();
+      if (firstNumber != PostingCursor.END && isOrderedByTerm) {
+        orderedSources[writer.addDocumentTerm(next)] = sources[firstNumber];
+      } else if (firstNumber != PostingCursor.END) {
+        writer.addTerm(next, merger, outputCount);
+      }
+      return true;
     }
-    writer.finishSegment(metadata, Segment.getVersion(analyzer));
-    return metadata.bytes;
+
+    /** Follows the last term, and returns the metadata of the new segment. */
+    byte[] finishSegment() throws IOException {
+      if (isOrderedByTerm && writer.getTermCount() != outputCount) {
+        throw new IllegalStateException(
+            writer.getTermCount() + " terms for " + outputCount + " documents");
+      }
+      ByteBuilder metadata = finishTerms(writer, orderedSources, sections);
+      if (!isOrderedByTerm) {
+        writer.addTextColumns(
+            metadata,
+            lengthCodes,
+            keyPrefixes,
+            partitionHashes,
+            copyValues(sources, output),
+            writeColumns(sources, output));
+      }
+      writer.finishSegment(metadata, Segment.getVersion(analyzer));
+      return metadata.bytes;
+    }
   }
 
   private static int getInput(int source) {
@@ -124,7 +218,7 @@ final class SegmentBuilder {
     for (int newNumber = 0; newNumber < outputCount; newNumber++) {
       int input = getInput(sources[newNumber]);
       int number = getNumber(sources[newNumber]);
-      ordinals[newNumber] = inputs.get(input).getOrdinal(number);
+      ordinals[newNumber] = mapOrdinal.applyAsInt(inputs.get(input).getOrdinal(number));
       keyHashes.appendInt(inputHashes[input][number]);
     }
     return writer.finishTerms(ordinals, keyHashes, sections);
@@ -208,34 +302,5 @@ final class SegmentBuilder {
       newNumbers[getInput(sources[index])][getNumber(sources[index])] = index;
     }
     return newNumbers;
-  }
-
-  /** Returns {@code sources} in the order of the output, which may be that of their terms. */
-  private int[] mergeTerms(int[] sources, SegmentWriter writer, AtomicBoolean isCancelled)
-      throws IOException {
-    int[][] newNumbers = computeNewNumbers(sources);
-    List<TermIterator> terms = new ArrayList<>();
-    for (int input = 0; input < newNumbers.length; input++) {
-      terms.add(inputs.get(input).iterateTerms(newNumbers[input]));
-    }
-    TermMerger merger = new TermMerger(terms);
-    boolean isOrderedByTerm = analyzer.isOrderedByTerm();
-    int[] orderedSources = isOrderedByTerm ? new int[outputCount] : sources;
-    for (TermIterator next; (next = merger.readNextTerm()) != null; ) {
-      if (isCancelled.get()) {
-        throw new IndexClosedException();
-      }
-      int firstNumber = merger.getFirstNumber();
-      if (firstNumber != PostingCursor.END && isOrderedByTerm) {
-        orderedSources[writer.addDocumentTerm(next)] = sources[firstNumber];
-      } else if (firstNumber != PostingCursor.END) {
-        writer.addTerm(next, merger, outputCount);
-      }
-    }
-    if (isOrderedByTerm && writer.getTermCount() != outputCount) {
-      throw new IllegalStateException(
-          writer.getTermCount() + " terms for " + outputCount + " documents");
-    }
-    return orderedSources;
   }
 }

@@ -3,6 +3,7 @@ package io.purgedb.index.segment;
 import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.segment.IndexConsumer.Commit;
 import io.purgedb.index.segment.IndexDirectory.Manifest;
+import io.purgedb.index.segment.SegmentExport.Chunk;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.io.FileHandle;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +44,11 @@ final class SegmentFiles {
   private final Set<Path> releasedPaths = new LinkedHashSet<>();
   private final SpareFiles spareFiles = new SpareFiles();
 
-  /** The builds in spare files, which hold their former content until the build ends. */
-  private final ReferenceSet<CompletableFuture<?>> runningOverwrites =
+  /**
+   * The builds in spare files, which hold their former content until the build ends, and the
+   * imports, whose files are no part of the index yet.
+   */
+  private final ReferenceSet<CompletableFuture<?>> unlistedFileTasks =
       new ReferenceLinkedOpenHashSet<>();
 
   private List<Path> committedPaths = List.of();
@@ -124,7 +129,38 @@ final class SegmentFiles {
                         releasedPaths.addAll(spareFiles.removeAll());
                       }
                     }));
-    return sparePath == null ? build : trackIn(runningOverwrites, build);
+    return sparePath == null ? build : trackIn(unlistedFileTasks, build);
+  }
+
+  /**
+   * Stores the chunks from {@code firstChunk} on. {@code readChunk} must fail once this is closed.
+   */
+  CompletableFuture<Segment> downloadSegment(
+      Chunk firstChunk, Supplier<CompletableFuture<Chunk>> readChunk) {
+    Path path = directory.getSegmentPath(nextSegmentNumber++);
+    return trackTask(
+        new SegmentDownload(resources, analyzer, directory, path, readChunk)
+            .start(firstChunk)
+            .whenComplete(
+                (segment, failure) -> {
+                  if (failure == null) {
+                    registerSegment(segment);
+                  } else {
+                    releasedPaths.add(path);
+                  }
+                }));
+  }
+
+  /**
+   * Makes {@link #releaseSpareFiles} wait until {@code installation} has used or released its file.
+   */
+  <T> CompletableFuture<T> trackImport(CompletableFuture<T> installation) {
+    return trackIn(unlistedFileTasks, installation);
+  }
+
+  /** Releases a segment that no manifest names. The next commit erases it. */
+  void discardSegment(Segment segment) {
+    releasedPaths.add(segment.path);
   }
 
   private Segment writeSegment(SegmentBuilder builder, Path path, @Nullable Path sparePath)
@@ -178,7 +214,7 @@ final class SegmentFiles {
   /** Completes when the next commit will erase the content of all segments released so far. */
   CompletableFuture<Void> releaseSpareFiles() {
     releasedPaths.addAll(spareFiles.removeAll());
-    return awaitAll(runningOverwrites);
+    return awaitAll(unlistedFileTasks);
   }
 
   long getSpareBytes() {

@@ -18,10 +18,12 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -52,6 +54,7 @@ public final class SegmentIndex {
   private static final int MIN_BATCHES_PER_BUDGET = 96;
 
   private static final int MAX_CONCURRENT_READ_COUNT = 8;
+  private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_FROZEN_COUNT = 2;
   private static final int MAX_MERGEABLE_COUNT = 64;
 
@@ -354,6 +357,47 @@ public final class SegmentIndex {
   /** Keeps the members from reusing the ordinals of the live documents until {@code read} ends. */
   public <T> CompletableFuture<T> retainOrdinals(CompletableFuture<T> read) {
     return read.isDone() ? read : files.trackRead(read);
+  }
+
+  SegmentImport createImport(IndexMember member) {
+    return new SegmentImport(resources, parts, files, mutationLock, member);
+  }
+
+  /**
+   * Starts an export of {@code member}, which the caller must close. It first flushes the buffers,
+   * if they are worth a transfer, unless that takes until {@code deadlineNanos}.
+   */
+  public CompletableFuture<SegmentExport> startExport(IndexMember member, long deadlineNanos) {
+    return mutationLock
+        .submitTask(
+            () -> {
+              if (activeBuffer != null
+                  && activeBuffer.liveCount >= resources.transferLimits.minDocumentCount()
+                  && activeBuffer.findReplaySequence(member.shard, member.buildId) >= 0) {
+                freezeBuffer();
+              }
+              return CompletableFuture.completedFuture(
+                  List.copyOf(parts.buffers.subList(0, maintenance.getFrozenCount())));
+            })
+        .thenCompose(frozenBuffers -> awaitFlush(frozenBuffers, deadlineNanos))
+        .thenCompose(
+            _ ->
+                mutationLock.submitTask(
+                    () ->
+                        files.isClosed() || member.isClosed
+                            ? CompletableFuture.failedFuture(new IndexClosedException())
+                            : CompletableFuture.completedFuture(
+                                new SegmentExport(member, analyzer, resources, files, parts))));
+  }
+
+  private CompletableFuture<Void> awaitFlush(List<PostingBuffer> buffers, long deadlineNanos) {
+    return Collections.disjoint(buffers, parts.buffers)
+            || resources.loop.getNanos() - deadlineNanos >= 0
+        ? CompletableFuture.completedFuture(null)
+        : resources
+            .loop
+            .delay(FLUSH_POLL_NANOS)
+            .thenCompose(_ -> awaitFlush(buffers, deadlineNanos));
   }
 
   /** Adds the postings of every part to {@code audits}, on another thread. */

@@ -35,7 +35,7 @@ public final class TransferQueue {
 
   /** Returns whether {@code copy} should only pull purges for now. */
   public boolean isWaiting(ShardCopy copy) {
-    queuedCopies.removeIf(each -> !isTransferring(each));
+    queuedCopies.removeIf(each -> !isTransferring(rpc, each));
     return queuedCopies.contains(copy)
         && queuedCopies.stream()
             .sorted(PRIORITY_ORDER)
@@ -62,7 +62,7 @@ public final class TransferQueue {
     queuedCopies.remove(copy);
   }
 
-  private boolean isTransferring(ShardCopy copy) {
+  static boolean isTransferring(Rpc rpc, ShardCopy copy) {
     return copy.getState() instanceof CopyState.PullingDocuments
         && copy.role.getPulledLinks().stream()
             .anyMatch(link -> link.needsCatchUp() && rpc.isResponsive(link.getNodeId()));

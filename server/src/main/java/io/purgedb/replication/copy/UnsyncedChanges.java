@@ -19,6 +19,7 @@ public final class UnsyncedChanges {
   private final ShardStore store;
   private final Runnable changeListener;
   private final ArrayDeque<Change> changes = new ArrayDeque<>(0);
+  private long transferredSequence;
 
   UnsyncedChanges(ShardStore store, Runnable changeListener) {
     this.store = store;
@@ -55,9 +56,15 @@ public final class UnsyncedChanges {
     Change change = new Change(store.getUpdateSequence(), store.getPurgeLog().getSequence(), null);
     List<DocumentKey> appendedKeys = store.appendRecordBatch(batch);
     if (!appendedKeys.isEmpty()) {
+      transferredSequence = store.getUpdateSequence();
       addChange(change, () -> {});
     }
     return appendedKeys;
+  }
+
+  /** Returns the update sequence of the last appended record since the process started, or 0. */
+  public long getTransferredSequence() {
+    return transferredSequence;
   }
 
   private void addChange(Change change, Runnable onSync) {

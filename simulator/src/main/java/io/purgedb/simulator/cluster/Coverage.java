@@ -62,6 +62,7 @@ public final class Coverage {
     EDIT_UNDER_HOLD,
     HELD_ORDER,
     RECORD_REQUEST,
+    IMPORTED_SEGMENT,
     APPENDED_RECORD
   }
 

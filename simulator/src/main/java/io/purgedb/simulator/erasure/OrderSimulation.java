@@ -76,6 +76,9 @@ public final class OrderSimulation {
               copy ->
                   copy.worker().getReplication().getRecordReceiver().getAppendedRecordCount() > 0)
           .forEach(_ -> cluster.coverage.record(Event.APPENDED_RECORD));
+      cluster.getCopies().stream()
+          .filter(copy -> copy.worker().getIndexManager().getImportedDocumentCount() > 0)
+          .forEach(_ -> cluster.coverage.record(Event.IMPORTED_SEGMENT));
     }
     awaitResponses(workload);
   }

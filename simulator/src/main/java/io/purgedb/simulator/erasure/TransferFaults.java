@@ -3,6 +3,7 @@ package io.purgedb.simulator.erasure;
 import io.purgedb.cluster.FeatureLevelCommands;
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.NodeInfo;
+import io.purgedb.index.feed.SegmentProtocol;
 import io.purgedb.model.FeatureLevels;
 import io.purgedb.replication.bulk.RecordProtocol;
 import io.purgedb.simulator.cluster.Coverage.Event;
@@ -17,8 +18,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
- * One rebuild or move of a node with many documents. Its records are delayed, while their documents
- * are purged, re-created and selected by orders, and while nodes crash.
+ * One rebuild or move of a node with many documents. Its records and segments are delayed, while
+ * their documents are purged, re-created and selected by orders, and while nodes crash.
  */
 final class TransferFaults {
   private static final Duration FAULT_WINDOW = Duration.ofSeconds(6);
@@ -93,6 +94,9 @@ final class TransferFaults {
             cluster.coverage.record(Event.RECORD_REQUEST);
             recordCalls.add(new Call(sourceId, Messages.getCallId(message)));
             return (mask >>> (2 * targetId) & 1) != 0;
+          }
+          if (Messages.getMethodId(message) == SegmentProtocol.READ_CHUNK.id()) {
+            return (mask >>> (32 + targetId) & 1) != 0;
           }
           return !Messages.isResponse(message)
               || !recordCalls.remove(new Call(targetId, Messages.getCallId(message)))

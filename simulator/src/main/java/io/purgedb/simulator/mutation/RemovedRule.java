@@ -22,9 +22,9 @@ public enum RemovedRule {
   COMMIT_BEFORE_CHECKPOINT(
       "IndexCrashTest#crashAtEveryFileOperationLeavesTheCheckpointAtOrBelowTheCommit",
       new Patch(
-          "index/feed/IndexFeeder",
-          "boolean isBuilt = state == State.READY;",
-          "checkpoint.advanceTo(position.purgeSequence()); boolean isBuilt = state == State.READY;")),
+          "index/feed/FeederCommits",
+          "boolean isBuilt =",
+          "checkpoint.advanceTo(feeder.getPosition().purgeSequence()); boolean isBuilt =")),
   COMPACTION_BOUND(
       "CheckpointTest#liveCheckpointOfACutOffPeerPinsItsRecords",
       new Patch(

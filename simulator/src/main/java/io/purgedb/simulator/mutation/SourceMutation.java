@@ -25,6 +25,7 @@ public record SourceMutation(String name, String testName, List<Patch> patches) 
             RuleSyncMutations.MUTATIONS,
             NoticeMutations.MUTATIONS,
             TransferMutations.MUTATIONS,
+            SegmentMutations.MUTATIONS,
             HoldMutations.MUTATIONS,
             OrderMutations.MUTATIONS)
         .flatMap(List::stream)
