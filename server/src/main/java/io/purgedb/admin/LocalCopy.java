@@ -33,7 +33,9 @@ record LocalCopy(DatabaseInfo database, ShardStore store, CopyStatus status) {
       names.put(IndexDefinition.TOMBSTONES.id(), IndexDefinition.TOMBSTONES.name());
     }
     for (IndexDefinition index : database.indexes()) {
-      String name = truncateName(index.designDocumentId() + "/" + index.name());
+      String name =
+          truncateName(index.designDocumentId() + "/" + index.name())
+              + (index.isCurrent() ? "" : " (former)");
       if (!index.isValidation()) {
         names.put(index.id(), name);
       }

@@ -15,7 +15,17 @@ public record IndexDefinition(
     String name,
     Type type,
     List<String> fields,
-    TextIndexOptions textOptions) {
+    TextIndexOptions textOptions,
+    Role role) {
+  public IndexDefinition(
+      long id,
+      String designDocumentId,
+      String name,
+      Type type,
+      List<String> fields,
+      TextIndexOptions textOptions) {
+    this(id, designDocumentId, name, type, fields, textOptions, Role.CURRENT);
+  }
 
   public IndexDefinition(
       long id, String designDocumentId, String name, Type type, List<String> fields) {
@@ -28,7 +38,19 @@ public record IndexDefinition(
 
   public IndexDefinition withLanguage(LanguageOptions language) {
     return new IndexDefinition(
-        id, designDocumentId, name, type, fields, textOptions.withLanguage(language));
+        id, designDocumentId, name, type, fields, textOptions.withLanguage(language), role);
+  }
+
+  IndexDefinition withId(long newId) {
+    return new IndexDefinition(newId, designDocumentId, name, type, fields, textOptions, role);
+  }
+
+  IndexDefinition withRole(Role newRole) {
+    return new IndexDefinition(id, designDocumentId, name, type, fields, textOptions, newRole);
+  }
+
+  public boolean isCurrent() {
+    return role == Role.CURRENT;
   }
 
   /** Returns whether {@code other} has the same name, and gives each document the same terms. */
@@ -49,6 +71,16 @@ public record IndexDefinition(
 
   public boolean hasScript() {
     return type == Type.VIEW || type == Type.SCRIPT_VALIDATION;
+  }
+
+  /** The step of a replacement; see {@link IndexReplacements}. */
+  public enum Role {
+    /** It is the definition in the design document. */
+    CURRENT,
+    /** It answers in place of the current index of its name, which is being built. */
+    FORMER,
+    /** It only answers the requests and bookmarks from before the switch to the current index. */
+    RETIRED
   }
 
   /** How the index derives its terms from a document. */

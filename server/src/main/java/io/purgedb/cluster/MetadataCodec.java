@@ -52,6 +52,7 @@ final class MetadataCodec {
   private static final int SET_DATABASE_PROPERTY = 3;
   private static final int SET_CLUSTER_PROPERTY = 4;
   private static final int SET_INDEXES = 5;
+  private static final int ADVANCE_INDEX_REPLACEMENT = 59;
   private static final int CHANGE_NODES = 16;
   private static final int ADVANCE_MOVES = 17;
   private static final int CONFIRM_ERASURE = 19;
@@ -75,6 +76,9 @@ final class MetadataCodec {
 
   /** From feature level 7, this tag and the {@link LanguageOptions} precede that of the type. */
   private static final String LANGUAGE_OPTIONS = "LANGUAGE_OPTIONS";
+
+  /** From feature level 7, this tag and the role of a replaced index precede the other tags. */
+  private static final String ROLE = "ROLE";
 
   private MetadataCodec() {}
 
@@ -182,6 +186,11 @@ final class MetadataCodec {
         Codecs.LONGS_BY_NODE_ID.writer().accept(buffer, set.machineTokens());
       }
       case ConfirmErasure(int nodeId) -> buffer.writeByte(CONFIRM_ERASURE).writeInt(nodeId);
+      case MetadataCommand.AdvanceIndexReplacement advance -> {
+        buffer.writeByte(ADVANCE_INDEX_REPLACEMENT).writeLong(advance.databaseId());
+        buffer.writeLong(advance.predecessorId()).writeLong(advance.successorId());
+        buffer.writeBoolean(advance.dropsPredecessor());
+      }
       case SetIndexes set -> {
         buffer.writeByte(SET_INDEXES).writeLong(set.databaseId());
         writeString(buffer, set.designDocumentId());
@@ -231,6 +240,9 @@ final class MetadataCodec {
               readString(buffer),
               readNullable(buffer, Encoding::readString),
               readNullable(buffer, Encoding::readString));
+      case ADVANCE_INDEX_REPLACEMENT ->
+          new MetadataCommand.AdvanceIndexReplacement(
+              buffer.readLong(), buffer.readLong(), buffer.readLong(), buffer.readBoolean());
       case SET_INDEXES ->
           new SetIndexes(
               buffer.readLong(),
@@ -358,6 +370,10 @@ final class MetadataCodec {
   static void writeIndex(ByteBuf buffer, IndexDefinition index) {
     writeString(buffer.writeLong(index.id()), index.designDocumentId());
     writeString(buffer, index.name());
+    if (!index.isCurrent()) {
+      writeString(buffer, ROLE);
+      writeString(buffer, index.role().name());
+    }
     if (index.textOptions().hasLanguageOptions()) {
       writeString(buffer, LANGUAGE_OPTIONS);
       index.textOptions().language().writeTo(buffer);
@@ -375,6 +391,11 @@ final class MetadataCodec {
     String designId = readString(buffer);
     String name = readString(buffer);
     String tag = readString(buffer);
+    IndexDefinition.Role role = IndexDefinition.Role.CURRENT;
+    if (tag.equals(ROLE)) {
+      role = IndexDefinition.Role.valueOf(readString(buffer));
+      tag = readString(buffer);
+    }
     LanguageOptions language = LanguageOptions.NONE;
     if (tag.equals(LANGUAGE_OPTIONS)) {
       language = LanguageOptions.readFrom(buffer);
@@ -389,7 +410,8 @@ final class MetadataCodec {
         readImmutableList(buffer, Encoding::readString),
         hasOptions
             ? TextIndexOptions.readFrom(buffer).withLanguage(language)
-            : TextIndexOptions.NONE);
+            : TextIndexOptions.NONE,
+        role);
   }
 
   private static <T> List<T> readImmutableList(ByteBuf buffer, Function<ByteBuf, T> reader) {

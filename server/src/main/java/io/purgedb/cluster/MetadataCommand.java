@@ -135,6 +135,14 @@ public sealed interface MetadataCommand {
       implements MetadataCommand {}
 
   /**
+   * Retires or drops the index {@code predecessorId}, if {@code successorId} still replaces it; see
+   * {@link IndexReplacements}. Needs feature level 7.
+   */
+  record AdvanceIndexReplacement(
+      long databaseId, long predecessorId, long successorId, boolean dropsPredecessor)
+      implements MetadataCommand {}
+
+  /**
    * Adds nodes, makes others leave, and starts to rebalance. Repeating it changes nothing. Fails
    * with 404 for an unknown node, and with 409 for a used id or address or if fewer than 3 active
    * nodes would remain.

@@ -118,18 +118,18 @@ public final class MetadataLimits {
         "The number of indexes of the database",
         previous,
         next,
-        database -> database.indexes().size() + pendingIndexes.size(),
+        database -> listCurrentIndexes(database).size() + pendingIndexes.size(),
         MAX_DATABASE_INDEX_COUNT);
     checkGrowth(
         "The size in bytes of the database's index definitions",
         previous,
         next,
         database ->
-            Stream.concat(database.indexes().stream(), pendingIndexes.stream())
+            Stream.concat(listCurrentIndexes(database).stream(), pendingIndexes.stream())
                 .mapToInt(index -> Codecs.encode(MetadataCodec::writeIndex, index).length)
                 .sum(),
         MAX_DATABASE_INDEX_BYTES);
-    for (IndexDefinition index : next.indexes()) {
+    for (IndexDefinition index : listCurrentIndexes(next)) {
       if (!previous.indexes().contains(index)) {
         checkLimit(
             "The size in bytes of an index name with its design document id",
@@ -137,6 +137,11 @@ public final class MetadataLimits {
             MAX_INDEX_NAME_BYTES);
       }
     }
+  }
+
+  /** A predecessor does not count, so that every index can be replaced. */
+  private static List<IndexDefinition> listCurrentIndexes(DatabaseInfo database) {
+    return database.indexes().stream().filter(IndexDefinition::isCurrent).toList();
   }
 
   private static <T> void checkGrowth(

@@ -122,10 +122,7 @@ final class MetadataRules {
               .map(
                   index ->
                       index.id() / MAX_INDEX_COUNT > forkVersion
-                          ? copyIndex(
-                              index,
-                              index.id() + versionOffset * MAX_INDEX_COUNT,
-                              index.designDocumentId())
+                          ? index.withId(index.id() + versionOffset * MAX_INDEX_COUNT)
                           : index)
               .toList();
       if (!indexes.equals(database.indexes())) {
@@ -211,6 +208,12 @@ final class MetadataRules {
             createNext(state, state.databases(), UnconfirmedDeclarations.addRecords(state, next)));
       }
       case SetIndexes set -> setIndexes(state, set);
+      case MetadataCommand.AdvanceIndexReplacement advance -> {
+        DatabaseInfo database = getDatabase(state, advance.databaseId());
+        List<IndexDefinition> indexes =
+            IndexReplacements.advanceReplacement(database.indexes(), advance);
+        yield updateDatabase(state, database, database.revsLimit(), indexes, database.properties());
+      }
       case ChangeNodes change -> new TopologyRules(state).changeNodes(change);
       case AdvanceMoves advance -> new TopologyRules(state).advanceMoves(advance);
       case SetVoters set -> new TopologyRules(state).setVoters(set);
@@ -388,15 +391,12 @@ final class MetadataRules {
     List<IndexDefinition> indexes = new ArrayList<>(database.indexes());
     indexes.removeIf(index -> index.designDocumentId().equals(owner));
     long nextId = version * MAX_INDEX_COUNT;
+    boolean keepsPredecessors =
+        state.hasFeatureLevel(FeatureLevels.LEVEL_7) && database.getState().isServing();
     for (IndexDefinition requested : command.indexes()) {
-      indexes.add(
-          database.indexes().stream()
-              .filter(
-                  existing ->
-                      existing.designDocumentId().equals(owner) && existing.hasSameTerms(requested))
-              .map(existing -> copyIndex(requested, existing.id(), owner))
-              .findFirst()
-              .orElse(copyIndex(requested, nextId++, owner)));
+      indexes.addAll(
+          IndexReplacements.defineIndex(
+              database.indexes(), copyIndex(requested, nextId++, owner), keepsPredecessors));
     }
     return updateDatabase(state, database, database.revsLimit(), List.copyOf(indexes), properties);
   }

@@ -151,6 +151,8 @@ public final class Revocations {
       case MetadataCommand.SetRevsLimit set -> findUnlessStaging(state, set.databaseId());
       case MetadataCommand.RevokeLeases(long databaseId) -> state.getDatabase(databaseId);
       case MetadataCommand.SetIndexes set -> state.getDatabase(set.databaseId());
+      case MetadataCommand.AdvanceIndexReplacement advance ->
+          state.getDatabase(advance.databaseId());
       // A node that lacks a database asks the leader.
       case MetadataCommand.CreateDatabase _,
           MetadataCommand.CreateStandby _,

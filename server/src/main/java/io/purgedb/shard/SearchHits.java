@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param bookmark the position of the last hit, or that of the request if there is no hit
  * @param valueCounts for each counted field, its most frequent values
  * @param rangeCounts for each field with ranges, the count of each label
+ * @param isFormerIndex whether an index answered that the design document no longer defines
  */
 public record SearchHits(
     long totalCount,
@@ -27,7 +28,8 @@ public record SearchHits(
     Map<String, Map<String, Long>> valueCounts,
     Map<String, Map<String, Long>> rangeCounts,
     HitCursor cursor,
-    Highlighter highlighter) {
+    Highlighter highlighter,
+    boolean isFormerIndex) {
 
   /**
    * The UTF-8 id and the winning revision of a matching document.

@@ -97,16 +97,17 @@ final class CommandSplitTest {
                 new DeleteDatabase("_standby/" + NAME),
                 new CreateStandby("other", NAME, 1, getDatabase(state).hashKey())));
     operations.put("revs_limit", state -> List.of(new SetRevsLimit(getId(state), 7)));
+    operations.put("indexes", state -> List.of(createIndexCommand(state, "f")));
     operations.put(
-        "indexes",
-        state ->
-            List.of(
-                new SetIndexes(
-                    getId(state),
-                    "_design/d",
-                    List.of(
-                        new IndexDefinition(0, "", "i", IndexDefinition.Type.JSON, List.of("f"))),
-                    Long.MAX_VALUE)));
+        "index replacement",
+        state -> {
+          long firstId = (state.version() + 1) * 1000;
+          return List.of(
+              createIndexCommand(state, "f"),
+              createIndexCommand(state, "g"),
+              new MetadataCommand.AdvanceIndexReplacement(
+                  getId(state), firstId, firstId + 2000, false));
+        });
     operations.put("consumer", state -> List.of(new SetConsumer(getId(state), "c", 1, true)));
     operations.put(
         "logout",
@@ -124,6 +125,14 @@ final class CommandSplitTest {
           state -> List.of(new SetDatabaseProperty(getId(state), kind.getPropertyName(), "1")));
     }
     return operations.entrySet().stream().map(entry -> Named.of(entry.getKey(), entry.getValue()));
+  }
+
+  private static SetIndexes createIndexCommand(ClusterMetadata state, String field) {
+    return new SetIndexes(
+        getId(state),
+        "_design/d",
+        List.of(new IndexDefinition(0, "", "i", IndexDefinition.Type.JSON, List.of(field))),
+        Long.MAX_VALUE);
   }
 
   @Test

@@ -2,12 +2,14 @@ package io.purgedb.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.purgedb.cluster.MetadataCommand.CreateDatabase;
 import io.purgedb.cluster.MetadataCommand.DeleteDatabase;
 import io.purgedb.cluster.MetadataCommand.SetClusterProperty;
 import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.cluster.MetadataCommand.SetRevsLimit;
+import io.purgedb.cluster.raft.Codecs;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,8 +93,29 @@ final class MetadataStateMachineTest {
     setIndexes("_design/search", createIndex("kept", "a"), createIndex("changed", "c"));
 
     assertThat(before).extracting(IndexDefinition::id).hasSize(3).doesNotHaveDuplicates();
-    assertThat(getDatabase().indexes()).hasSize(3).startsWith(before.get(0), before.get(1));
-    assertThat(getDatabase().indexes().getLast().id()).isGreaterThan(before.getLast().id());
+    assertThat(getDatabase().indexes())
+        .hasSize(4)
+        .startsWith(before.get(0), before.get(1))
+        .endsWith(before.get(2).withRole(IndexDefinition.Role.FORMER));
+    assertThat(getDatabase().indexes().get(2).id()).isGreaterThan(before.getLast().id());
+  }
+
+  @Test
+  void replacedIndexesSurviveTheirEncoding() {
+    LanguageOptions language =
+        new LanguageOptions(
+            "english", List.of(new LanguageOptions.PathAnalyzer("a", "phonetic")), List.of("x, y"));
+    setIndexes("_design/search", createIndex("text", "a").withLanguage(language));
+    setIndexes("_design/search", createIndex("text", "b"));
+
+    ClusterMetadata decoded =
+        MetadataCodec.readState(
+            Unpooled.wrappedBuffer(Codecs.encode(MetadataCodec::writeState, machine.getState())));
+
+    assertThat(decoded.getDatabase(databaseId).indexes())
+        .hasSize(2)
+        .isEqualTo(getDatabase().indexes());
+    assertThat(getDatabase().indexes().getLast().textOptions().language()).isEqualTo(language);
   }
 
   @Test

@@ -150,7 +150,8 @@ public final class DesignDocuments {
   /** Returns the index of {@code database} that equals {@code definition} except for its id. */
   static @Nullable IndexDefinition findIndex(DatabaseInfo database, IndexDefinition definition) {
     for (IndexDefinition index : database.indexes()) {
-      if (index.designDocumentId().equals(definition.designDocumentId())
+      if (index.isCurrent()
+          && index.designDocumentId().equals(definition.designDocumentId())
           && index.name().equals(definition.name())
           && index.type() == definition.type()
           && index.fields().equals(definition.fields())
@@ -166,7 +167,7 @@ public final class DesignDocuments {
       DatabaseInfo database, String designId, List<IndexDefinition> definitions) {
     long indexCount =
         database.indexes().stream()
-            .filter(index -> index.designDocumentId().equals(designId))
+            .filter(index -> index.isCurrent() && index.designDocumentId().equals(designId))
             .count();
     return indexCount == definitions.size()
         && definitions.stream().allMatch(definition -> findIndex(database, definition) != null);

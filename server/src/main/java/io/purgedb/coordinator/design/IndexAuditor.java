@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Periodically compares the index definitions in the metadata with the design documents, and
- * repairs those that a failed coordinator left behind. The nodes that hold shard 0 of a database
- * audit it, one database at a time.
+ * repairs those that a failed coordinator left behind. It also advances the replacements of
+ * indexes. The nodes that hold shard 0 of a database audit it, one database at a time.
  */
 public final class IndexAuditor {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexAuditor.class);
@@ -69,7 +69,10 @@ public final class IndexAuditor {
     database.indexes().forEach(index -> suspectIds.add(index.designDocumentId()));
     RangeReader reader =
         new RangeReader(fanOut, database, DesignDocuments.RANGE, 0, Long.MAX_VALUE, true);
-    compareDocuments(database, reader, suspectIds)
+    synchronizer
+        .replacer
+        .advanceReplacements(database)
+        .thenCompose(_ -> compareDocuments(database, reader, suspectIds))
         .thenCompose(_ -> repairIndexes(database, suspectIds))
         .whenCompleteAsync(
             (_, failure) -> {

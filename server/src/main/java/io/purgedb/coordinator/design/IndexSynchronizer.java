@@ -45,9 +45,14 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
 
   private final IndexReservations reservations;
   private final IndexArbiter arbiter;
+  final IndexReplacer replacer;
 
   public IndexSynchronizer(
-      DocumentService documents, MetadataService metadata, IndexArbiter arbiter) {
+      DocumentService documents,
+      MetadataService metadata,
+      IndexArbiter arbiter,
+      IndexReplacer replacer) {
+    this.replacer = replacer;
     this.documents = documents;
     this.arbiter = arbiter;
     this.metadata = metadata;
@@ -103,7 +108,11 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
     Supplier<CompletableFuture<EditResult>> saveEdit =
         () ->
             next.edit(database, edit)
-                .thenCompose(result -> publishIndexes(database, designId).thenApply(_ -> result));
+                .thenCompose(
+                    result ->
+                        publishIndexes(database, designId)
+                            .thenCompose(_ -> endReplacements(database, designId, edit))
+                            .thenApply(_ -> result));
     MetadataCommand.SetIndexes command = findIndexChange(database, designId, edit);
     if (command == null) {
       return saveEdit.get();
@@ -113,6 +122,13 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
     return reservation
         .thenCompose(_ -> saveEdit.get())
         .whenComplete((_, _) -> reservation.thenAccept(Runnable::run));
+  }
+
+  /** In a small database, a new definition is thus in effect when its edit is acknowledged. */
+  private CompletableFuture<?> endReplacements(DatabaseInfo database, String designId, Edit edit) {
+    return edit instanceof Edit.Purge
+        ? replacer.dropPredecessors(database, designId)
+        : replacer.switchReadyIndexes(database, index -> index.designDocumentId().equals(designId));
   }
 
   /**
@@ -398,7 +414,8 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
   public static @Nullable IndexDefinition findIndex(
       DatabaseInfo database, String designId, String name, IndexDefinition.Type type) {
     for (IndexDefinition index : database.indexes()) {
-      if (index.type() == type
+      if (index.isCurrent()
+          && index.type() == type
           && index.designDocumentId().equals(designId)
           && index.name().equals(name)) {
         return index;

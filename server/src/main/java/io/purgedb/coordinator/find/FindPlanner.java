@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.find;
 
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.cluster.IndexReplacements;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Partition;
@@ -24,6 +25,8 @@ final class FindPlanner {
   private static final String FULL_SCAN_WARNING =
       "No matching index found, create an index to optimize query time.";
 
+  private static final String FORMER_INDEX_WARNING =
+      "The former definition of a replaced index answered.";
   private static final Comparator<IndexCandidate> PREFERENCE =
       Comparator.comparingInt(IndexCandidate::getScore)
           .reversed()
@@ -52,8 +55,24 @@ final class FindPlanner {
     return Selector.parse(root);
   }
 
-  /** Throws a {@link DatabaseException} with status 400 if no index can answer as requested. */
+  /**
+   * Throws a {@link DatabaseException} with status 400 if no index can answer as requested, and
+   * with 503 if only one can that has yet to replace its predecessor.
+   */
   FindPlan createPlan(List<IndexDefinition> indexes) {
+    if (request.bookmark() != null || indexes.stream().allMatch(IndexDefinition::isCurrent)) {
+      return selectPlan(indexes);
+    }
+    try {
+      return selectPlan(IndexReplacements.listServing(indexes));
+    } catch (DatabaseException _) {
+      FindPlan _ = selectPlan(indexes.stream().filter(IndexDefinition::isCurrent).toList());
+      throw DatabaseException.createUnavailable(
+          "The new definition of the index is being built, and the former one does not cover this query.");
+    }
+  }
+
+  private FindPlan selectPlan(List<IndexDefinition> indexes) {
     List<IndexCandidate> candidates = listUsableIndexes(indexes);
     if (candidates.isEmpty()) {
       throw new DatabaseException(
@@ -75,6 +94,9 @@ final class FindPlanner {
     String warning = findWarning(chosen);
     if (warning != null && !request.allowsFallback()) {
       throw new DatabaseException(400, "invalid_index", warning);
+    }
+    if (chosen.index != null && !chosen.index.isCurrent()) {
+      warning = warning == null ? FORMER_INDEX_WARNING : warning + "\n" + FORMER_INDEX_WARNING;
     }
     List<IdRange> ranges =
         chosen.createRanges(

@@ -6,6 +6,7 @@ import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.changes.ChangeWatcher;
 import io.purgedb.coordinator.design.IndexAuditor;
+import io.purgedb.coordinator.design.IndexReplacer;
 import io.purgedb.coordinator.design.IndexSynchronizer;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.fanout.BulkThrottle;
@@ -21,6 +22,7 @@ import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.coordinator.search.SearchCoordinator;
 import io.purgedb.coordinator.search.SearchOptions;
+import io.purgedb.coordinator.search.ServingIndex;
 import io.purgedb.coordinator.view.ViewOptions;
 import io.purgedb.coordinator.view.ViewReader;
 import io.purgedb.index.search.IdRange;
@@ -80,7 +82,11 @@ public final class QueryService {
 
     this.metadata = metadata;
     this.synchronizer =
-        new IndexSynchronizer(documents, metadata, workers.getFirst().getIndexArbiter());
+        new IndexSynchronizer(
+            documents,
+            metadata,
+            workers.getFirst().getIndexArbiter(),
+            new IndexReplacer(workers.getFirst().getLoop(), fanOut, metadata));
     QueryWorker worker = workers.getFirst();
     this.scripts = worker.getScripts();
     this.bulkThrottle = new BulkThrottle(worker.getLoop(), this::hasIndexBacklog);
@@ -221,8 +227,19 @@ public final class QueryService {
         IndexDefinition.Type.TEXT,
         options.partition() != null,
         index ->
-            new SearchCoordinator(
-                    fanOut, createSupersededRowFilter(), spool, database, index, options, bookmark)
+            ServingIndex.prepareSearch(
+                    metadata.getCurrent().getCurrentState(database),
+                    index,
+                    bookmark,
+                    serving ->
+                        new SearchCoordinator(
+                            fanOut,
+                            createSupersededRowFilter(),
+                            spool,
+                            database,
+                            serving,
+                            options,
+                            bookmark))
                 .run());
   }
 

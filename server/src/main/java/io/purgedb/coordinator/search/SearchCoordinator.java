@@ -72,6 +72,7 @@ public final class SearchCoordinator {
   private final @Nullable RowSpool spool;
   private final DatabaseInfo database;
   private final long indexId;
+  private final boolean isFormerIndex;
   private final TextAnalyzer analyzer;
   private final SearchOptions options;
   private final @Nullable Bookmark bookmark;
@@ -106,6 +107,7 @@ public final class SearchCoordinator {
     this.spool = spool;
     this.database = database;
     this.indexId = index.id();
+    isFormerIndex = !index.isCurrent();
     this.analyzer = new TextAnalyzer(index);
     this.options = options;
     this.bookmark = bookmark;
@@ -333,7 +335,8 @@ public final class SearchCoordinator {
             supersededRows,
             database,
             listShards()),
-        new Highlighter(analyzer, query));
+        new Highlighter(analyzer, query),
+        isFormerIndex);
   }
 
   private @Nullable RankedHit matchDocument(Document document, ScoreWeights globalWeights) {

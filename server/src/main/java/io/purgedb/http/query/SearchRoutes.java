@@ -3,7 +3,11 @@ package io.purgedb.http.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.cluster.IndexReplacements;
 import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.design.IndexSynchronizer;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.search.SearchOptions;
@@ -82,8 +86,18 @@ final class SearchRoutes {
               }
               writer.writeName("disk_size").writeNumber(info.diskSizeBytes());
               writer.writeName("building").writeBoolean(info.isBuilding());
+              if (isFormerIndexServing(request, designId, name)) {
+                writer.writeName("former_index").writeBoolean(true);
+              }
               return Response.createJson(200, writer.endObject().endObject());
             });
+  }
+
+  private boolean isFormerIndexServing(Request request, String designId, String name) {
+    DatabaseInfo database =
+        queries.getMetadata().getCurrent().getCurrentState(request.getDatabase());
+    IndexDefinition current = IndexSynchronizer.findTextIndex(database, designId, name);
+    return current != null && !IndexReplacements.listServing(database.indexes()).contains(current);
   }
 
   private CompletableFuture<Response> searchIndex(Request request) {
@@ -129,6 +143,9 @@ final class SearchRoutes {
         .writeName("total_hits_relation")
         .writeString(result.isCountExact() ? "EQUAL_TO" : "GREATER_THAN_OR_EQUAL_TO");
     writer.writeName("bookmark").writeString(Bookmark.format(result.bookmark()));
+    if (result.isFormerIndex()) {
+      writer.writeName("former_index").writeBoolean(true);
+    }
     writeFacets(writer, "counts", result.valueCounts());
     writeFacets(writer, "ranges", result.rangeCounts());
     writer.writeName("hits").beginArray();

@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.design.IndexReplacer;
 import io.purgedb.coordinator.design.IndexSynchronizer;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.fanout.FanOut;
+import io.purgedb.coordinator.fanout.QueryWorker;
 import io.purgedb.coordinator.search.SearchOptions;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -14,6 +17,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
+import io.purgedb.node.Worker;
 import io.purgedb.shard.SearchHits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -248,6 +252,7 @@ final class DesignEditTest {
 
   /** Returns a synchronizer whose edits are added to {@code startedEdits}, and never finish. */
   private IndexSynchronizer createStalledSynchronizer(int nodeId, List<Edit> startedEdits) {
+    QueryWorker worker = cluster.getWorkers(nodeId).getFirst().getQueryWorker();
     return new IndexSynchronizer(
         new DocumentService() {
           @Override
@@ -263,7 +268,11 @@ final class DesignEditTest {
           }
         },
         cluster.metadata,
-        cluster.getWorkers(nodeId).getFirst().getQueryWorker().getIndexArbiter());
+        cluster.getWorkers(nodeId).getFirst().getQueryWorker().getIndexArbiter(),
+        new IndexReplacer(
+            worker.getLoop(),
+            new FanOut(cluster.getWorkers(nodeId).stream().map(Worker::getQueryWorker).toList()),
+            cluster.metadata));
   }
 
   private static String createIndexBody(int indexCount) {
