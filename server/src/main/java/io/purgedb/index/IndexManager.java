@@ -302,6 +302,11 @@ public final class IndexManager {
         parts.getHeapSizeBytes() / copyCount + locations.getHeapSizeBytes());
   }
 
+  /** Returns the heap size of the cached parts of the text segments. */
+  public long getCacheSizeBytes() {
+    return resources.getCacheSizeBytes();
+  }
+
   /** Stops all work and closes the files. Call it before closing the store. */
   public CompletableFuture<Void> close() {
     isClosed = true;

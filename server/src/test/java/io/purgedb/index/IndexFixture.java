@@ -85,7 +85,13 @@ final class IndexFixture {
     open();
   }
 
+  /** Without a cache, every search reads the disk, and so meets the faults that a test injects. */
   static IndexConfig createConfig(int bufferCount, int maxInlineBytes, int maxAwaitedBuildCount) {
+    return createConfig(bufferCount, maxInlineBytes, maxAwaitedBuildCount, 0);
+  }
+
+  static IndexConfig createConfig(
+      int bufferCount, int maxInlineBytes, int maxAwaitedBuildCount, long cacheBytes) {
     return new IndexConfig(
         ERASURE_DEADLINE.toNanos(),
         20_000_000,
@@ -98,7 +104,8 @@ final class IndexFixture {
         3,
         64,
         maxAwaitedBuildCount,
-        128);
+        128,
+        cacheBytes);
   }
 
   static IndexDefinition createDefinition(long indexId, String... fields) {

@@ -6,4 +6,8 @@ import java.io.IOException;
 public interface BitmapSource {
   /** Copies {@code count} words from {@code wordIndex} on to the start of {@code target}. */
   void readWords(int wordIndex, long[] target, int count) throws IOException;
+
+  static BitmapSource wrapWords(long[] words) {
+    return (wordIndex, target, count) -> System.arraycopy(words, wordIndex, target, 0, count);
+  }
 }

@@ -38,15 +38,23 @@ public final class Bitmaps {
     return count + countInLastWord(words, endIndex) - countInLastWord(words, startIndex);
   }
 
-  /** Clears the bits of {@code words} that {@code mask} lacks, and counts the others. */
-  public static int retainBits(long[] words, long[] mask) {
+  /** Writes the common bits of two bitmaps to {@code target}, which may be one, and counts them. */
+  public static int intersectWords(long[] first, long[] second, long[] target, int wordCount) {
     long count = 0;
-    for (int index = 0; index < words.length; index++) {
-      long word = words[index] & mask[index];
-      words[index] = word;
+    for (int index = 0; index < wordCount; index++) {
+      long word = first[index] & second[index];
+      target[index] = word;
       count += Long.bitCount(word);
     }
     return (int) count;
+  }
+
+  public static int countCommon(long[] first, long[] second, long[] third, int wordCount) {
+    int count = 0;
+    for (int index = 0; index < wordCount; index++) {
+      count += Long.bitCount(first[index] & second[index] & third[index]);
+    }
+    return count;
   }
 
   /** Sets or clears the bits from {@code startIndex} up to, not including, {@code endIndex}. */

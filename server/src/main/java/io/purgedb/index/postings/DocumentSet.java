@@ -397,6 +397,22 @@ public final class DocumentSet {
       }
     }
 
+    /** As {@link #addBitmap}, for all words of the part. */
+    public void addWords(long[] added) throws IOException {
+      if (base > 0) {
+        addBitmap(BitmapSource.wrapWords(added));
+      } else {
+        uniteWords(added);
+      }
+    }
+
+    private void uniteWords(long[] added) {
+      long[] bitmap = convertToBitmap();
+      for (int index = 0; index < bitmap.length; index++) {
+        bitmap[index] |= added[index];
+      }
+    }
+
     /** Adds a part of the range. */
     public void addRange(int startNumber, int endNumber) {
       Bitmaps.fillRange(convertToBitmap(), startNumber - base, endNumber - base, true);
@@ -406,11 +422,8 @@ public final class DocumentSet {
       long[] added = set.words;
       if (added == null) {
         addNumbers(set.numbers, set.size);
-        return;
-      }
-      long[] bitmap = convertToBitmap();
-      for (int index = 0; index < bitmap.length; index++) {
-        bitmap[index] |= added[index];
+      } else {
+        uniteWords(added);
       }
     }
 
@@ -422,7 +435,11 @@ public final class DocumentSet {
         return build().intersectWith(other);
       }
       return new DocumentSet(
-          start, end, EMPTY.numbers, Bitmaps.retainBits(bitmap, otherWords), bitmap);
+          start,
+          end,
+          EMPTY.numbers,
+          Bitmaps.intersectWords(bitmap, otherWords, bitmap, bitmap.length),
+          bitmap);
     }
 
     /** The builder must not be used afterwards. */

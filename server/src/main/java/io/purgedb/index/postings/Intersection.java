@@ -3,7 +3,10 @@ package io.purgedb.index.postings;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members of a set that some lists have. It works in place in the arrays of its thread, which
@@ -33,16 +36,24 @@ public final class Intersection {
   private long[] ownWords = {};
   private int[] ownNumbers = {};
 
+  /**
+   * Bitmaps, indexed as in {@link DocumentSet}, that have not been applied yet. The later a mask is
+   * applied, the fewer of its cache lines are read.
+   */
+  private final List<long[]> masks = new ArrayList<>();
+
   private int start;
   private int end;
+
+  /** An upper bound while there are {@link #masks}. */
   private int size;
+
+  /** Whether the members are all that the {@link #masks} have, instead of only {@link #numbers}. */
   private boolean isBitmap;
-  private boolean hasOwnBitmap;
+
   private boolean isLastUse;
 
-  /** As in {@link DocumentSet}. They are those of the first set, or the arrays above. */
-  private long[] words = ownWords;
-
+  /** Those of the first set, or {@link #ownNumbers}. */
   private int[] numbers = ownNumbers;
 
   private Intersection() {}
@@ -51,12 +62,14 @@ public final class Intersection {
   public static Intersection startWith(DocumentSet set, boolean isLastUse) {
     Intersection intersection = INSTANCES.get();
     intersection.isLastUse = isLastUse;
-    intersection.hasOwnBitmap = false;
     intersection.start = set.start;
     intersection.end = set.end;
     intersection.size = set.getSize();
     intersection.isBitmap = set.words != null;
-    intersection.words = set.words != null ? set.words : intersection.ownWords;
+    intersection.masks.clear();
+    if (set.words != null) {
+      intersection.masks.add(set.words);
+    }
     intersection.numbers = set.numbers;
     return intersection;
   }
@@ -69,6 +82,7 @@ public final class Intersection {
     return end;
   }
 
+  /** Returns an upper bound of the number of members. */
   public int getSize() {
     return size;
   }
@@ -107,15 +121,49 @@ public final class Intersection {
     setNumbers(kept, count);
   }
 
-  private void intersectWords(BitmapSource source) throws IOException {
-    long[] mask = words;
-    long[] kept = reserveWords();
-    int wordCount = getWordCount();
-    if (!hasOwnBitmap) {
-      System.arraycopy(mask, 0, kept, 0, wordCount);
-      hasOwnBitmap = true;
+  /** As {@link #retainBitmap}, for the constant bitmap of a part with {@code bitCount} set bits. */
+  public void retainWords(long[] bitmap, int bitCount) throws IOException {
+    if (!isBitmap) {
+      retainByMask(bitmap, 0);
+    } else if (start < Long.SIZE) {
+      masks.add(bitmap);
+      size = Math.min(size, bitCount);
+    } else {
+      intersectWords(BitmapSource.wrapWords(bitmap));
     }
-    words = kept;
+  }
+
+  /** Element 0 of {@code mask} is word {@code baseIndex} of the part. */
+  private void retainByMask(long[] mask, int baseIndex) {
+    int[] kept = IntArrays.grow(ownNumbers, size, 0);
+    setNumbers(kept, selectNumbers(numbers, 0, size, mask, baseIndex, kept, 0));
+  }
+
+  /** Appends the numbers between two indexes that {@code mask} has, and returns the new count. */
+  private static int selectNumbers(
+      int[] tested,
+      int startIndex,
+      int endIndex,
+      long[] mask,
+      int baseIndex,
+      int[] kept,
+      int keptCount) {
+    int count = keptCount;
+    for (int index = startIndex; index < endIndex; index++) {
+      int number = tested[index];
+      // Most masks are nearly empty or full, and a predicted branch lets the cache misses overlap.
+      if ((mask[(number >>> 6) - baseIndex] >>> number & 1) != 0) {
+        kept[count++] = number;
+      }
+    }
+    return count;
+  }
+
+  private void intersectWords(BitmapSource source) throws IOException {
+    long[] kept = reserveWords();
+    combineMasks(kept);
+    masks.add(kept);
+    int wordCount = getWordCount();
     for (int first = 0; first < wordCount; first += BLOCK_WORD_COUNT) {
       int count = Math.min(BLOCK_WORD_COUNT, wordCount - first);
       source.readWords((start >>> 6) + first, block, count);
@@ -127,6 +175,23 @@ public final class Intersection {
   private static void retainBlock(long[] target, int first, long[] mask, int count) {
     for (int index = 0; index < count; index++) {
       target[first + index] &= mask[index];
+    }
+  }
+
+  /** Moves the intersection of the masks to {@code target}, which may be the first of them. */
+  private void combineMasks(long[] target) {
+    long[] first = masks.getFirst();
+    for (int index = Math.min(1, masks.size() - 1); index < masks.size(); index++) {
+      size = Bitmaps.intersectWords(first, masks.get(index), target, getWordCount());
+      first = target;
+    }
+    masks.clear();
+  }
+
+  /** Applies the masks to the numbers. The first one is the scope, which rejects the fewest. */
+  private void applyMasks() {
+    while (!masks.isEmpty()) {
+      retainByMask(masks.removeLast(), start >>> 6);
     }
   }
 
@@ -142,7 +207,8 @@ public final class Intersection {
     int[] members = numbers;
     if (isBitmap) {
       members = kept;
-      new DocumentSet(start, end, numbers, size, words).listMembers(start, end, members);
+      combineMasks(reserveWords());
+      new DocumentSet(start, end, numbers, size, ownWords).listMembers(start, end, members);
     }
     int count = 0;
     for (int index = 0; index < size; index++) {
@@ -153,17 +219,25 @@ public final class Intersection {
     setNumbers(kept, count);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   public void retainNumbers(NumberSource source) throws IOException {
+    long[] mask;
     if (!isBitmap) {
-      words = reserveWords();
-      Arrays.fill(words, 0, getWordCount(), 0);
-      Bitmaps.setBits(words, numbers, 0, size, start & -Long.SIZE);
+      mask = reserveWords();
+      Arrays.fill(mask, 0, getWordCount(), 0);
+      Bitmaps.setBits(mask, numbers, 0, size, start & -Long.SIZE);
+    } else if (masks.size() > 1) {
+      mask = reserveWords();
+      combineMasks(mask);
+    } else {
+      // A mask that rejects few numbers is deferred, unless a later list would overwrite it.
+      mask = size > (end - start) / 2 && masks.getFirst() != ownWords ? null : masks.removeLast();
     }
     setNumbers(ownNumbers, 0);
-    source.visitNumbers(start, end, this::addMembers);
+    source.visitNumbers(start, end, (tested, count) -> addMembers(tested, count, mask));
   }
 
-  private void addMembers(int[] tested, int count) {
+  private void addMembers(int[] tested, int count, long @Nullable [] mask) {
     int first = 0;
     int last = count;
     while (first < last && tested[first] < start) {
@@ -173,15 +247,12 @@ public final class Intersection {
       last--;
     }
     int[] kept = IntArrays.grow(ownNumbers, size + last - first, size);
-    long[] bitmap = words;
-    int keptCount = size;
-    int baseIndex = start >>> 6;
-    for (int index = first; index < last; index++) {
-      int number = tested[index];
-      kept[keptCount] = number;
-      keptCount += (int) (bitmap[(number >>> 6) - baseIndex] >>> number) & 1;
+    if (mask == null) {
+      System.arraycopy(tested, first, kept, size, last - first);
+      setNumbers(kept, size + last - first);
+    } else {
+      setNumbers(kept, selectNumbers(tested, first, last, mask, start >>> 6, kept, size));
     }
-    setNumbers(kept, keptCount);
   }
 
   private void setNumbers(int[] kept, int count) {
@@ -193,25 +264,34 @@ public final class Intersection {
 
   /** Ends the intersection, and returns the number of members. */
   public int finishCount() {
-    // The first set may be the live bits of a segment, which this thread must not keep alive.
-    words = ownWords;
-    numbers = ownNumbers;
+    if (!isBitmap) {
+      applyMasks();
+    } else if (masks.size() > 3) {
+      combineMasks(reserveWords());
+    } else if (masks.size() > 1) {
+      size = Bitmaps.countCommon(masks.getFirst(), masks.get(1), masks.getLast(), getWordCount());
+    }
+    releaseArrays();
     return size;
   }
 
   /** Ends the intersection, and returns a copy of the members. */
   public DocumentSet finishSet() {
-    DocumentSet set;
-    if (size == 0) {
-      set = DocumentSet.EMPTY;
-    } else if (isBitmap) {
-      set =
-          new DocumentSet(
-              start, end, IntArrays.EMPTY_ARRAY, size, Arrays.copyOf(words, getWordCount()));
-    } else {
-      set = new DocumentSet(start, end, Arrays.copyOf(numbers, size), size, null);
+    long[] words = null;
+    if (!isBitmap) {
+      applyMasks();
+    } else if (size > 0) {
+      words = new long[getWordCount()];
+      combineMasks(words);
     }
-    finishCount();
-    return set;
+    int[] members = isBitmap ? IntArrays.EMPTY_ARRAY : Arrays.copyOf(numbers, size);
+    releaseArrays();
+    return size == 0 ? DocumentSet.EMPTY : new DocumentSet(start, end, members, size, words);
+  }
+
+  /** This thread must not keep the live bits or the cached lists of a segment alive. */
+  private void releaseArrays() {
+    masks.clear();
+    numbers = ownNumbers;
   }
 }

@@ -22,7 +22,6 @@ final class CachedRegionReader implements RegionReader {
   /** About a millisecond, in bytes of a bitmap that take as long to read and intersect. */
   private static final int BUDGET_BYTES = 3 << 20;
 
-  private static final int READ_COST_BYTES = 8192;
   private static final int DECODING_COST_BYTES = 5;
 
   private final EventLoop loop;
@@ -40,7 +39,7 @@ final class CachedRegionReader implements RegionReader {
 
   @Override
   public void readUnverified(Segment segment, long offset, byte[] target, int length) {
-    chargeRead(length + READ_COST_BYTES);
+    chargeRead(length + RegionCache.READ_COST_BYTES);
     if (!segment.file.tryReadCached(target, length, offset)) {
       throw new WouldBlockException(true);
     }

@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
  * @param blockSizeBytes the target size of a term block, which is the unit of a lookup
  * @param maxAwaitedBuildCount a query waits for a new index with at most this many changes left
  * @param maxOpenFileCount the number of segment files that stay open between reads
+ * @param cacheBytes the capacity of the {@link RegionCache}
  */
 public record IndexConfig(
     long erasureDeadlineNanos,
@@ -33,7 +34,8 @@ public record IndexConfig(
     int mergeFactor,
     int blockSizeBytes,
     int maxAwaitedBuildCount,
-    int maxOpenFileCount) {
+    int maxOpenFileCount,
+    long cacheBytes) {
   public static final IndexConfig DEFAULT =
       new IndexConfig(
           TimeUnit.HOURS.toNanos(1),
@@ -66,6 +68,37 @@ public record IndexConfig(
     checkRange("blockSizeBytes", blockSizeBytes, 1, 1 << 16);
     checkRange("maxAwaitedBuildCount", maxAwaitedBuildCount, 0, Integer.MAX_VALUE);
     checkRange("maxOpenFileCount", maxOpenFileCount, 1, Integer.MAX_VALUE);
+    checkRange("cacheBytes", cacheBytes, 0, Long.MAX_VALUE / 4);
+  }
+
+  /** The cache is as large as the buffers. */
+  public IndexConfig(
+      long erasureDeadlineNanos,
+      long pollIntervalNanos,
+      long commitIntervalNanos,
+      long batchIntervalNanos,
+      long bufferBudgetBytes,
+      int maxBufferDocumentCount,
+      int maxBatchDocumentCount,
+      int maxInlineBytes,
+      int mergeFactor,
+      int blockSizeBytes,
+      int maxAwaitedBuildCount,
+      int maxOpenFileCount) {
+    this(
+        erasureDeadlineNanos,
+        pollIntervalNanos,
+        commitIntervalNanos,
+        batchIntervalNanos,
+        bufferBudgetBytes,
+        maxBufferDocumentCount,
+        maxBatchDocumentCount,
+        maxInlineBytes,
+        mergeFactor,
+        blockSizeBytes,
+        maxAwaitedBuildCount,
+        maxOpenFileCount,
+        bufferBudgetBytes);
   }
 
   /**
@@ -78,7 +111,8 @@ public record IndexConfig(
         deadlineNanos / 10,
         commitIntervalNanos,
         bufferBudgetBytes,
-        maxOpenFileCount);
+        maxOpenFileCount,
+        cacheBytes);
   }
 
   /**
@@ -91,17 +125,22 @@ public record IndexConfig(
         silenceNanos / 10,
         Math.min(commitIntervalNanos, silenceNanos / 10),
         bufferBudgetBytes,
-        maxOpenFileCount);
+        maxOpenFileCount,
+        cacheBytes);
   }
 
-  /** Returns these limits with buffers of at most an eighth of {@code workerHeapBytes}. */
+  /**
+   * Returns these limits with buffers of at most an eighth of {@code workerHeapBytes}, and a cache
+   * of a twelfth.
+   */
   public IndexConfig withHeapBytes(long workerHeapBytes) {
     return withLimits(
         erasureDeadlineNanos,
         Long.MAX_VALUE,
         commitIntervalNanos,
         Math.min(bufferBudgetBytes, workerHeapBytes / 8),
-        maxOpenFileCount);
+        maxOpenFileCount,
+        workerHeapBytes / 12);
   }
 
   /** Returns these limits with at most a quarter of {@code workerDescriptorCount} open files. */
@@ -111,7 +150,8 @@ public record IndexConfig(
         Long.MAX_VALUE,
         commitIntervalNanos,
         bufferBudgetBytes,
-        Math.clamp(workerDescriptorCount / 4, 1, maxOpenFileCount));
+        Math.clamp(workerDescriptorCount / 4, 1, maxOpenFileCount),
+        cacheBytes);
   }
 
   private IndexConfig withLimits(
@@ -119,7 +159,8 @@ public record IndexConfig(
       long maxIntervalNanos,
       long commitNanos,
       long budgetBytes,
-      int openFileCount) {
+      int openFileCount,
+      long newCacheBytes) {
     return new IndexConfig(
         deadlineNanos,
         Math.min(pollIntervalNanos, maxIntervalNanos),
@@ -132,7 +173,8 @@ public record IndexConfig(
         mergeFactor,
         blockSizeBytes,
         maxAwaitedBuildCount,
-        openFileCount);
+        openFileCount,
+        newCacheBytes);
   }
 
   private static void checkRange(String name, long value, long min, long max) {

@@ -32,6 +32,7 @@ public final class IndexResources {
   public final TransferLimits transferLimits;
   final CachedRegionReader cachedReader;
   final ReopeningFileSystem fileCache;
+  final RegionCache regionCache;
 
   /** Scratch space for the event loop. */
   final TermList terms = new TermList();
@@ -83,9 +84,14 @@ public final class IndexResources {
     this.transferLimits = TransferLimits.createFor(config);
     this.nextExtraPassNanos = loop.getNanos();
     this.cachedReader = new CachedRegionReader(loop);
+    this.regionCache = new RegionCache(config.cacheBytes());
     this.fileCache =
         new ReopeningFileSystem(
             fileSystem, config.maxOpenFileCount(), new BadBlocks(/* isMaskingEnabled= */ false));
+  }
+
+  public long getCacheSizeBytes() {
+    return regionCache.getSizeBytes();
   }
 
   /** Runs {@code query} in its turn, or fails with status 503 if too many wait already. */

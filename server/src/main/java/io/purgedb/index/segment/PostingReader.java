@@ -1,6 +1,7 @@
 package io.purgedb.index.segment;
 
 import io.purgedb.index.postings.BitWriter;
+import io.purgedb.index.postings.BitmapSource;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.LengthCodes;
@@ -36,7 +37,7 @@ final class PostingReader implements PostingCursor {
   private byte @Nullable [] content;
 
   /** Is null unless the list is dense. */
-  private @Nullable StoredBitmap bitmap;
+  private @Nullable BitmapSource bitmap;
 
   private int pageCount;
 
@@ -119,6 +120,11 @@ final class PostingReader implements PostingCursor {
     lastNumber = -1;
   }
 
+  /** Makes the newly opened dense list read its numbers from {@code source}. */
+  void replaceBitmap(BitmapSource source) {
+    bitmap = source;
+  }
+
   private int getDocumentEnd(int tablePage) {
     if (table != null) {
       return table.getDocumentEnd(tablePage);
@@ -170,7 +176,7 @@ final class PostingReader implements PostingCursor {
     }
   }
 
-  private void loadWords(StoredBitmap source, int firstNumber) throws IOException {
+  private void loadWords(BitmapSource source, int firstNumber) throws IOException {
     lastNumber = Objects.requireNonNull(table).getLastNumber(page);
     bitmapStart = firstNumber & -Long.SIZE;
     int wordCount = ((lastNumber - bitmapStart) >>> 6) + 1;

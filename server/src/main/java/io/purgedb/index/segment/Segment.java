@@ -110,6 +110,9 @@ public final class Segment extends IndexPart {
   /** Has one more element than there are sections, which is the number of documents. */
   private final int[] sectionStarts;
 
+  /** Has no capacity until the segment belongs to an index. */
+  RegionCache.SegmentRanges cache = new RegionCache(0).addSegment();
+
   /** Whether an erasure pass waits for this segment to be rewritten. */
   boolean needsErasure;
 

@@ -204,6 +204,7 @@ final class SegmentFiles {
   }
 
   void releaseSegment(Segment segment) {
+    segment.cache.close();
     releasedPaths.add(segment.path);
     // The destruction of a key needs no zeros, and a key must not encrypt a second content.
     if (!resources.fileSystem.isEncrypting()) {
@@ -300,6 +301,7 @@ final class SegmentFiles {
 
   private void registerSegment(Segment segment) {
     openFiles.put(segment.path, segment.file);
+    segment.cache = resources.regionCache.addSegment();
   }
 
   private <T> CompletableFuture<T> offloadIfOpen(Callable<T> task) {

@@ -491,6 +491,7 @@ public final class SegmentIndex {
   public CompletableFuture<Void> close() {
     CompletableFuture<Void> closed = files.close();
     resources.openIndexes.remove(this);
+    parts.segments.forEach(segment -> segment.cache.close());
     setActiveBufferBytes(0);
     maintenance.close();
     return closed;

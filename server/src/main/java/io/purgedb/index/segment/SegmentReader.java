@@ -50,6 +50,19 @@ public final class SegmentReader implements PartReader, RegionReader {
     }
   }
 
+  /** The result may be shared with other searches, and must not be modified. */
+  @Override
+  public byte[] read(Segment source, long offset, int length) throws IOException {
+    byte[] region = segment.cache.findBytes(offset);
+    if (region == null) {
+      region = RegionReader.super.read(source, offset, length);
+      if (segment.cache.recordMiss(offset, length, length)) {
+        segment.cache.addBytes(offset, region);
+      }
+    }
+    return region;
+  }
+
   @Override
   public void chargeDecoding(int count) {
     delegate.chargeDecoding(count);

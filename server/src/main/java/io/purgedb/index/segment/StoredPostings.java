@@ -1,5 +1,7 @@
 package io.purgedb.index.segment;
 
+import io.purgedb.index.postings.BitmapSource;
+import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.Intersection;
@@ -49,9 +51,12 @@ final class StoredPostings implements TermPostings {
           : null;
     }
 
+    long getBitmapOffset() {
+      return getTableOffset() + getTableBytes();
+    }
+
     StoredBitmap openBitmap(Segment segment, RegionWindow window, int endNumber) {
-      return new StoredBitmap(
-          window, getTableOffset() + getTableBytes(), segment.documentCount, endNumber);
+      return new StoredBitmap(window, getBitmapOffset(), segment.documentCount, endNumber);
     }
   }
 
@@ -90,6 +95,9 @@ final class StoredPostings implements TermPostings {
   /** With a probe for this many chunks, a bitmap is read in large windows. */
   private static final int CHUNKS_PER_PROBE = 8;
 
+  /** Reading this many words of a cached bitmap costs as much as decoding a posting. */
+  private static final int WORDS_PER_POSTING = 2;
+
   private final Segment segment;
   private final SegmentReader reader;
   private final Entry entry;
@@ -99,6 +107,9 @@ final class StoredPostings implements TermPostings {
   private byte @Nullable [] content;
 
   private @Nullable PageTable table;
+
+  /** The bitmap of a dense list, once the cache has had it. */
+  private long @Nullable [] words;
 
   StoredPostings(Segment segment, SegmentReader reader, Entry entry, int pairCode) {
     this.segment = segment;
@@ -128,7 +139,12 @@ final class StoredPostings implements TermPostings {
 
   @Override
   public void addDocumentsTo(DocumentSet.Builder documents) throws IOException {
-    if (entry.summary.isDense) {
+    int rangeLength = documents.end - documents.start;
+    long[] bitmap = findWords(rangeLength);
+    if (bitmap != null) {
+      reader.chargeDecoding(rangeLength / Long.SIZE / WORDS_PER_POSTING);
+      documents.addWords(bitmap);
+    } else if (entry.summary.isDense) {
       documents.addBitmap(openBitmap(documents.end, RegionWindow.MAX_READ_BYTES));
     } else {
       visitPages(documents.start, documents.end, true, documents::addNumbers);
@@ -142,11 +158,16 @@ final class StoredPostings implements TermPostings {
     if (intersection.getSize() == 0) {
       return;
     }
-    if (entry.summary.isDense) {
-      boolean readsAll =
-          intersection.getSize() >= StoredBitmap.countChunks(rangeLength) / CHUNKS_PER_PROBE;
+    boolean readsBitmap =
+        intersection.getSize() >= StoredBitmap.countChunks(rangeLength) / CHUNKS_PER_PROBE;
+    long[] bitmap = findWords(readsBitmap ? rangeLength : 0);
+    if (bitmap != null) {
+      reader.chargeDecoding(
+          Math.min(intersection.getSize(), rangeLength / Long.SIZE / WORDS_PER_POSTING));
+      intersection.retainWords(bitmap, entry.summary.postingCount);
+    } else if (entry.summary.isDense) {
       intersection.retainBitmap(
-          openBitmap(intersection.getEnd(), readsAll ? RegionWindow.MAX_READ_BYTES : 0));
+          openBitmap(intersection.getEnd(), readsBitmap ? RegionWindow.MAX_READ_BYTES : 0));
     } else if (intersection.prefersProbes(
         (long) estimateCount() * rangeLength / segment.documentCount)) {
       boolean readsAll = intersection.getSize() >= entry.pageCount / PAGES_PER_PROBE;
@@ -171,6 +192,51 @@ final class StoredPostings implements TermPostings {
     return TermPostings.super.intersectInRange(documents);
   }
 
+  /**
+   * Returns the bitmap of a dense list if it is cached or worth caching, for a pass that would read
+   * the bits of {@code rangeLength} documents.
+   */
+  private long @Nullable [] findWords(int rangeLength) throws IOException {
+    if (words != null || !entry.summary.isDense) {
+      return words;
+    }
+    long offset = entry.getBitmapOffset();
+    words = segment.cache.findWords(offset);
+    int wordCount = Bitmaps.getWordCount(segment.documentCount);
+    if (words == null
+        && segment.cache.recordMiss(offset, wordCount * Long.BYTES, rangeLength / Byte.SIZE)) {
+      long[] bitmap = new long[wordCount];
+      openBitmap(segment.documentCount, RegionWindow.MAX_READ_BYTES)
+          .readWords(0, bitmap, wordCount);
+      segment.cache.addWords(offset, bitmap);
+      words = bitmap;
+    }
+    return words;
+  }
+
+  /**
+   * Sets {@link #content} if it is cached or worth caching, for a pass that would read {@code
+   * readBytes}.
+   */
+  private void findContent(long readBytes) throws IOException {
+    if (content != null || entry.pageCount == 0) {
+      return;
+    }
+    long offset = entry.getDocumentOffset();
+    int length = entry.documentBytes + entry.getTableBytes();
+    byte[] bytes = segment.cache.findBytes(offset);
+    if (bytes == null && segment.cache.recordMiss(offset, length, readBytes)) {
+      bytes = new byte[length + Bytes.PADDING];
+      readContent(bytes, length);
+      segment.cache.addBytes(offset, bytes);
+    }
+    if (bytes != null) {
+      content = bytes;
+      table =
+          entry.pageCount > 1 ? new PageTable(bytes, entry.documentBytes, entry.pageCount) : null;
+    }
+  }
+
   private StoredBitmap openBitmap(int endNumber, int minReadBytes) {
     RegionWindow window = new RegionWindow(segment, reader, minReadBytes);
     window.bytes = RegionWindow.getThreadBuffer();
@@ -191,6 +257,7 @@ final class StoredPostings implements TermPostings {
   private PostingReader openReader(int rangeLength, boolean isLastUse, int minReadBytes)
       throws IOException {
     int length = entry.documentBytes + entry.getTableBytes();
+    findContent((long) length * rangeLength / segment.documentCount);
     if (content != null
         || entry.pageCount == 0
         || (length > MAX_SHORT_LIST_BYTES && rangeLength <= segment.documentCount / 2)) {
@@ -238,7 +305,13 @@ final class StoredPostings implements TermPostings {
 
   @Override
   public PostingCursor openCursor() throws IOException {
-    return openReader(readTable(), content, 0);
+    findContent(0);
+    PostingReader postings = openReader(readTable(), content, 0);
+    long[] bitmap = findWords(0);
+    if (bitmap != null) {
+      postings.replaceBitmap(BitmapSource.wrapWords(bitmap));
+    }
+    return postings;
   }
 
   private PostingReader openReader(

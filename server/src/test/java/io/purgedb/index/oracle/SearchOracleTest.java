@@ -77,7 +77,10 @@ class SearchOracleTest {
     int documentCount = layout.documentCount * Integer.getInteger("purgedb.oracle.scale", 1);
     cluster =
         new QueryCluster(
-            layout.nodeCount, layout.shardCount, layout.isPartitioned, drawConfig(documentCount));
+            layout.nodeCount,
+            layout.shardCount,
+            layout.isPartitioned,
+            drawConfig(seed, documentCount));
     connectClient();
     cluster.write("_design/search", DESIGN);
     for (int round = 0; round < ROUND_COUNT; round++) {
@@ -99,7 +102,7 @@ class SearchOracleTest {
     }
   }
 
-  private Worker.Config drawConfig(int documentCount) {
+  private Worker.Config drawConfig(long seed, int documentCount) {
     IndexConfig defaults = IndexConfig.DEFAULT;
     return new Worker.Config(
         Worker.Config.DEFAULT.store(),
@@ -117,7 +120,9 @@ class SearchOracleTest {
             random.nextInt(2, 5),
             random.nextBoolean() ? 64 : defaults.blockSizeBytes(),
             Integer.MAX_VALUE,
-            defaults.maxOpenFileCount()));
+            defaults.maxOpenFileCount(),
+            // From a cache that never evicts to one that admits only term blocks.
+            (16L << 20) >> (seed % 5 * 3)));
   }
 
   private void connectClient() {

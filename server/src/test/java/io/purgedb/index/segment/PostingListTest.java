@@ -12,6 +12,7 @@ import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.DocumentSet;
+import io.purgedb.index.postings.Intersection;
 import io.purgedb.index.postings.PageBounds;
 import io.purgedb.index.postings.PostingCursor;
 import io.purgedb.index.postings.Shares;
@@ -39,6 +40,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One segment with lists from a bitmap of several chunks down to an inline page. */
 class PostingListTest {
@@ -115,8 +118,10 @@ class PostingListTest {
     }
   }
 
-  @Test
-  void intersectionsAreExactForEveryFormAndRangeOfTheSet() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 48 << 10, 1 << 20})
+  void intersectionsAreExactForEveryFormAndRangeOfTheSet(long cacheBytes) throws IOException {
+    segment.cache = new RegionCache(cacheBytes).addSegment();
     for (int round = 0; round < 120; round++) {
       int start = round % 3 == 0 ? 0 : random.nextInt(DOCUMENT_COUNT);
       int end = round % 3 == 0 ? DOCUMENT_COUNT : random.nextInt(start, DOCUMENT_COUNT) + 1;
@@ -133,6 +138,39 @@ class PostingListTest {
         members = IntStream.of(members).filter(number -> frequencies[word][number] > 0).toArray();
         IntArrayList found = new IntArrayList();
         set.visitMembers(found::add);
+        assertThat(found.toIntArray()).as("round %d", round).isEqualTo(members);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 48 << 10, 1 << 20})
+  void intersectionOfSeveralListsInAnyOrderIsExact(long cacheBytes) throws IOException {
+    segment.cache = new RegionCache(cacheBytes).addSegment();
+    for (int round = 0; round < 400; round++) {
+      int start = round % 2 == 0 ? 0 : random.nextInt(DOCUMENT_COUNT - 100);
+      int deadPercent = random.nextInt(100);
+      int[] members =
+          IntStream.range(start, DOCUMENT_COUNT)
+              .filter(_ -> random.nextInt(100) >= deadPercent)
+              .toArray();
+      long[] words = new long[Bitmaps.getWordCount(DOCUMENT_COUNT)];
+      Bitmaps.setBits(words, members, 0, members.length, 0);
+      DocumentSet scope =
+          DocumentSet.wrapBitmap(words, DOCUMENT_COUNT, members.length)
+              .selectRange(start, DOCUMENT_COUNT);
+      boolean isCount = random.nextBoolean();
+      Intersection intersection = Intersection.startWith(scope, isCount);
+      for (int count = random.nextInt(1, 6); count > 0; count--) {
+        int word = random.nextInt(round % 3 == 0 ? 3 : 5);
+        findList(word, 0).retainIn(intersection);
+        members = IntStream.of(members).filter(number -> frequencies[word][number] > 0).toArray();
+      }
+      if (isCount) {
+        assertThat(intersection.finishCount()).as("round %d", round).isEqualTo(members.length);
+      } else {
+        IntArrayList found = new IntArrayList();
+        intersection.finishSet().visitMembers(found::add);
         assertThat(found.toIntArray()).as("round %d", round).isEqualTo(members);
       }
     }
