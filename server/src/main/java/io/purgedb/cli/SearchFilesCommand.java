@@ -1,5 +1,6 @@
 package io.purgedb.cli;
 
+import io.purgedb.runtime.encryption.LogKeyFile;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -63,10 +64,13 @@ final class SearchFilesCommand implements Callable<Integer> {
       for (int pass = 0; pass < 2; pass++) {
         Map<Path, FileSearch> searches = new HashMap<>();
         for (Path path : node.listFiles().stream().filter(searchedPaths::add).toList()) {
-          FileSearch search =
-              searches.computeIfAbsent(
-                  path.resolveSibling(""),
-                  directory -> new FileSearch(node.getEncryption(directory), OVERLAP_BYTES));
+          Path directory = path.resolveSibling("");
+          FileSearch search = searches.get(directory);
+          if (search == null) {
+            search =
+                new FileSearch(node.getEncryption(directory), readLogKeys(directory), OVERLAP_BYTES);
+            searches.put(directory, search);
+          }
           matches.or(searchFile(search, path, patterns));
         }
       }
@@ -81,6 +85,16 @@ final class SearchFilesCommand implements Callable<Integer> {
         matches.cardinality() - 1,
         patterns.stream().skip(1).filter(each -> !each.isEmpty()).count());
     return matches.cardinality() > 1 ? MATCH_EXIT_CODE : 0;
+  }
+
+  private static List<byte[]> readLogKeys(Path directory) throws IOException {
+    List<byte[]> contents = new ArrayList<>();
+    for (Path path : LogKeyFile.listPaths(directory)) {
+      if (Files.exists(path)) {
+        contents.add(Files.readAllBytes(path));
+      }
+    }
+    return contents;
   }
 
   /** Returns the control and then each line, with one character for each byte. */

@@ -82,9 +82,15 @@ public final class FileText {
           encryptions.put(keyDirectory, readEncryption(files, keyDirectory, wrappingKeys));
         }
         StringBuilder text = new StringBuilder();
-        searches
-            .computeIfAbsent(
-                path.getParent(), _ -> new FileSearch(encryptions.get(keyDirectory), overlapBytes))
+        if (!searches.containsKey(path.getParent())) {
+          searches.put(
+              path.getParent(),
+              new FileSearch(
+                  requireNonNull(encryptions.get(keyDirectory)),
+                  LogFiles.listKeyFiles(files, path),
+                  overlapBytes));
+        }
+        requireNonNull(searches.get(path.getParent()))
             .decodeFile(
                 path,
                 new ByteArrayInputStream(files.get(path)),

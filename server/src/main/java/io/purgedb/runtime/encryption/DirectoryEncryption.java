@@ -5,7 +5,6 @@ import io.purgedb.runtime.io.FileSystem;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -24,9 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class DirectoryEncryption {
   private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryEncryption.class);
-
-  /** These bits of a log's nonce are those of the key's id, so another key is never applied. */
-  private static final long KEY_ID_MASK = 0xFFFFL << 48;
 
   private final KeyFile keyFile;
   private final RandomGenerator random;
@@ -117,7 +113,7 @@ public final class DirectoryEncryption {
   public InputStream decryptFile(InputStream storedBytes) throws IOException {
     byte[] firstBlock = storedBytes.readNBytes(KeyHeader.SIZE_BYTES);
     KeyHeader header = KeyHeader.parseBlock(firstBlock);
-    StreamCipher cipher = header == null ? null : unwrapFileKey(header);
+    StreamCipher cipher = header == null ? null : unwrapFileKey(header.wrappedKey());
     if (cipher != null) {
       return cipher.decryptStream(storedBytes, 0);
     }
@@ -131,31 +127,29 @@ public final class DirectoryEncryption {
     return KeyHeader.parseBlock(storedBytes.readNBytes(KeyHeader.SIZE_BYTES)) != null;
   }
 
-  /**
-   * Returns the nonce for one opening of a log, during which no position is written twice. Requires
-   * {@link #isEncrypting}.
-   */
+  /** Returns random bits for the nonce of a log, which is new at each opening. */
   public long createLogNonce() {
-    return (Objects.requireNonNull(key).id & KEY_ID_MASK) | (random.nextLong() & ~KEY_ID_MASK);
+    return random.nextLong();
   }
 
-  /** Returns whether {@code nonce} may be a result of {@link #createLogNonce} for this key. */
-  public boolean isLogNonce(long nonce) {
-    DirectoryKey storedKey = key;
-    return storedKey != null && ((storedKey.id ^ nonce) & KEY_ID_MASK) == 0;
+  boolean hasWrappingKey() {
+    return wrappingKey != null;
   }
 
-  /**
-   * Returns the cipher of the log records with {@code nonce}.
-   *
-   * @throws UncheckedIOException with a {@link MissingKeyException}, if they have another key
-   */
-  public StreamCipher getLogCipher(long nonce) {
-    if (!isLogNonce(nonce)) {
-      throw new UncheckedIOException(createMissingKeyFailure());
+  FileKey generateFileKey() throws MissingKeyException {
+    byte[] fileKey = new byte[StreamCipher.KEY_BYTES];
+    random.nextBytes(fileKey);
+    return new FileKey(new StreamCipher(fileKey), getKey().fileKeyWrapper.wrapKey(fileKey));
+  }
+
+  /** Returns null for a file from another directory, such as an index that outlived its store. */
+  @Nullable StreamCipher unwrapFileKey(byte[] wrappedKey) throws MissingKeyException {
+    byte[] fileKey = getKey().fileKeyWrapper.unwrapKey(wrappedKey);
+    if (fileKey == null) {
+      return null;
     }
-    recordEncryptedData();
-    return Objects.requireNonNull(key).logCipher;
+    isEncrypting = true;
+    return new StreamCipher(fileKey);
   }
 
   DirectoryKey getKey() throws MissingKeyException {
@@ -166,23 +160,7 @@ public final class DirectoryEncryption {
     return storedKey;
   }
 
-  /** Returns null for a file from another directory, such as an index that outlived its store. */
-  @Nullable StreamCipher unwrapFileKey(KeyHeader header) throws MissingKeyException {
-    byte[] fileKey = getKey().fileKeyWrapper.unwrapKey(header.wrappedKey());
-    if (fileKey == null) {
-      return null;
-    }
-    recordEncryptedData();
-    return new StreamCipher(fileKey);
-  }
-
-  private void recordEncryptedData() {
-    if (!isEncrypting) {
-      isEncrypting = true;
-    }
-  }
-
-  private MissingKeyException createMissingKeyFailure() {
+  MissingKeyException createMissingKeyFailure() {
     return new MissingKeyException(
         "%s holds encrypted data, but its files key.0 and key.1 are missing or belong to other data"
             .formatted(keyFile.directory()));

@@ -15,14 +15,12 @@ import java.util.random.RandomGenerator;
  */
 final class EncryptingFileSystem extends ForwardingFileSystem {
   private final DirectoryEncryption encryption;
-  private final RandomGenerator random;
   private final long writerId;
 
   EncryptingFileSystem(
       FileSystem delegate, DirectoryEncryption encryption, RandomGenerator random) {
     super(delegate);
     this.encryption = encryption;
-    this.random = random;
     writerId = random.nextLong();
   }
 
@@ -80,15 +78,14 @@ final class EncryptingFileSystem extends ForwardingFileSystem {
     if (!isEncrypting()) {
       return file;
     }
-    byte[] fileKey = new byte[StreamCipher.KEY_BYTES];
-    random.nextBytes(fileKey);
-    KeyHeader header = new KeyHeader(writerId, encryption.getKey().fileKeyWrapper.wrapKey(fileKey));
-    return new EncryptedFileHandle(file, new StreamCipher(fileKey), header, 0);
+    FileKey key = encryption.generateFileKey();
+    return new EncryptedFileHandle(
+        file, key.cipher(), new KeyHeader(writerId, key.wrappedKey()), 0);
   }
 
   private FileHandle wrapExistingFile(FileHandle file, long sizeBytes) throws IOException {
     KeyHeader header = KeyHeader.readFrom(file);
-    StreamCipher cipher = header == null ? null : encryption.unwrapFileKey(header);
+    StreamCipher cipher = header == null ? null : encryption.unwrapFileKey(header.wrappedKey());
     if (header == null || cipher == null) {
       return file;
     }

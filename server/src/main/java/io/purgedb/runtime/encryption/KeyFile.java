@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * place one after the other, which needs no free space and always leaves an intact one. Blocks.
  *
  * <p>Each is one block: the format version (4 bytes), the id of the wrapping key in hexadecimal
- * (16), the wrapped key (80), the CRC-32C of these (4), and zeros.
+ * (16), the wrapped key (40), the CRC-32C of these (4), and zeros.
  */
 record KeyFile(FileSystem fileSystem, Path directory) {
   private static final Logger LOGGER = LoggerFactory.getLogger(KeyFile.class);

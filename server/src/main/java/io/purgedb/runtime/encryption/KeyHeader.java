@@ -22,8 +22,7 @@ record KeyHeader(long writerId, byte[] wrappedKey) {
   /** Its last byte is the format version. */
   private static final long MAGIC = 0xF750_4442_454E_4301L;
 
-  private static final int WRAPPED_KEY_BYTES = StreamCipher.KEY_BYTES + WrappingKey.OVERHEAD_BYTES;
-  private static final int CHECKED_BYTES = 2 * Long.BYTES + WRAPPED_KEY_BYTES;
+  private static final int CHECKED_BYTES = 2 * Long.BYTES + FileKey.WRAPPED_BYTES;
 
   /** Returns null if {@code file} is not encrypted, or its key is destroyed or damaged. Blocks. */
   static @Nullable KeyHeader readFrom(FileHandle file) throws IOException {
@@ -45,7 +44,7 @@ record KeyHeader(long writerId, byte[] wrappedKey) {
       if (block.position(offset).getLong() == MAGIC
           && block.getInt(offset + CHECKED_BYTES)
               == Checksums.computeCrc32c(bytes, offset, CHECKED_BYTES)) {
-        KeyHeader header = new KeyHeader(block.getLong(), new byte[WRAPPED_KEY_BYTES]);
+        KeyHeader header = new KeyHeader(block.getLong(), new byte[FileKey.WRAPPED_BYTES]);
         block.get(header.wrappedKey);
         return header;
       }

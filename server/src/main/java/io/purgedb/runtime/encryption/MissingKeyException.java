@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class MissingKeyException extends IOException {
   private static final long serialVersionUID = 1L;
 
-  MissingKeyException(String message) {
+  public MissingKeyException(String message) {
     super(message);
   }
 }

@@ -1,5 +1,8 @@
 package io.purgedb.storage.inspection;
 
+import io.purgedb.storage.log.SegmentDecryptor.Keystream;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.luben.zstd.Zstd;
@@ -27,26 +30,28 @@ public final class FileSearch {
   private final DirectoryEncryption encryption;
   private final SegmentDecryptor segmentDecryptor;
   private final int overlapBytes;
-  private Map<Long, byte[]> segmentEndsByStream = Map.of();
+  private Map<@Nullable Keystream, byte[]> segmentEndsByStream = new HashMap<>();
 
   /**
    * {@code overlapBytes} of a log segment, or of a chunk of a large file, precede the text of the
    * next one, so that a match or a compressed frame of that size may span the two.
+   *
+   * @param logKeyFiles see {@link SegmentDecryptor#SegmentDecryptor}
    */
-  public FileSearch(DirectoryEncryption encryption, int overlapBytes) {
+  public FileSearch(DirectoryEncryption encryption, List<byte[]> logKeyFiles, int overlapBytes) throws IOException {
     this.encryption = encryption;
     this.overlapBytes = overlapBytes;
-    segmentDecryptor = new SegmentDecryptor(encryption);
+    segmentDecryptor = new SegmentDecryptor(encryption, logKeyFiles);
   }
 
   /** Passes the texts of a file to {@code consumer}. Call it in the order of the names. */
   public void decodeFile(Path path, InputStream content, Consumer<String> consumer)
       throws IOException {
     if (SegmentDecryptor.isSegmentFile(path)) {
-      Map<Long, byte[]> ends = new HashMap<>();
+      Map<@Nullable Keystream, byte[]> ends = new HashMap<>();
       for (var version : segmentDecryptor.listVersions(path, content.readAllBytes())) {
-        byte[] previousEnd = segmentEndsByStream.getOrDefault(version.streamId(), new byte[0]);
-        ends.put(version.streamId(), decodeChunk(previousEnd, version.bytes(), consumer));
+        byte[] previousEnd = segmentEndsByStream.getOrDefault(version.keystream(), new byte[0]);
+        ends.put(version.keystream(), decodeChunk(previousEnd, version.bytes(), consumer));
       }
       segmentEndsByStream = ends;
       return;

@@ -1,5 +1,6 @@
 package io.purgedb.storage.log;
 
+import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.ArrayDeque;
@@ -19,6 +20,24 @@ final class Batch {
   /** The records that are not those of maintenance. */
   int foregroundRecordCount;
 
+  /** False until {@link #encryptRecords}: the buffer then holds plaintext only. */
+  boolean isEncrypted;
+
+  /** Encrypts the records that have a nonce. */
+  void encryptRecords(SegmentView view) {
+    for (int offset = 0; offset < buffer.writerIndex(); ) {
+      LogRecord record =
+          requireNonNull(
+              RecordFormat.parseUnverified(
+                  buffer.array(), offset, buffer.writerIndex() - offset, position + offset, null));
+      if (record.hasNonce()) {
+        RecordFormat.encryptRecord(record, view.keys, view.salt);
+      }
+      offset += record.getSizeBytes();
+    }
+    isEncrypted = true;
+  }
+
   long getEndPosition() {
     return position + buffer.writerIndex();
   }
@@ -26,6 +45,7 @@ final class Batch {
   void reset(long newPosition, UnaryOperator<ByteBuf> clearBuffer) {
     buffer = clearBuffer.apply(buffer);
     position = newPosition;
+    isEncrypted = false;
     recordCount = 0;
     foregroundRecordCount = 0;
   }

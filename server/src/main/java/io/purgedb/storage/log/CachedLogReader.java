@@ -23,7 +23,7 @@ final class CachedLogReader {
       return null;
     }
     LogRecord record =
-        RecordFormat.parseIntact(readBuffer, 0, sizeBytes, position, files.getView());
+        RecordFormat.parseIntact(readBuffer, 0, sizeBytes, position, files.getSalt(), files.getView().keys);
     // Only a blocking read tells damage from an I/O error.
     return record.type() == RecordType.GAP ? null : record;
   }
@@ -39,7 +39,7 @@ final class CachedLogReader {
     while (offset < length && records.size() < maxCount) {
       LogRecord record =
           RecordFormat.parseUnverified(
-              scanBuffer, offset, length - offset, position + offset, files.getEncryption());
+              scanBuffer, offset, length - offset, position + offset, files.getView().keys);
       if (record == null
           || record.endPosition() > position + length
           || !RecordFormat.hasValidHeader(record, files.getSalt())) {

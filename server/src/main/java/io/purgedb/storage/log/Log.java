@@ -9,7 +9,6 @@ import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.encryption.DirectoryEncryption;
-import io.purgedb.runtime.encryption.StreamCipher;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.UnreadableRecords;
@@ -63,7 +62,7 @@ public final class Log {
   private Batch closedBatch = new Batch();
   private Runnable commitListener = () -> {};
   private CompletableFuture<Void> commitPermit = CompletableFuture.completedFuture(null);
-  private @Nullable StreamCipher cipher;
+  private boolean isEncrypting;
   private long nonce;
   private boolean hasAppendedPlaintext;
   private long appendedRecordCount;
@@ -180,7 +179,7 @@ public final class Log {
       buffer.ensureWritable(Math.max(buffer.capacity(), payload.readableBytes() / 16 * 17));
     }
     // The padding of a commit record stays zero, which a header file omits.
-    StreamCipher recordCipher = type == RecordType.COMMIT ? null : findCipher();
+    boolean isEncrypted = type != RecordType.COMMIT && startEncryptionIfDue();
     RecordFormat.writeRecord(
         buffer,
         files.getSalt(),
@@ -189,10 +188,10 @@ public final class Log {
         previousPosition,
         metadata,
         payload,
-        recordCipher,
+        isEncrypted,
         nonce);
     hasAppendedPlaintext |=
-        recordCipher == null && type != RecordType.COMMIT && type != RecordType.STATE;
+        !isEncrypted && type != RecordType.COMMIT && type != RecordType.STATE;
     openBatch.recordCount++;
     if (loop.getWorkClass() != WorkClass.MAINTENANCE) {
       openBatch.foregroundRecordCount++;
@@ -202,13 +201,15 @@ public final class Log {
     return position;
   }
 
-  private @Nullable StreamCipher findCipher() {
+  /** Returns whether the next record is encrypted. */
+  private boolean startEncryptionIfDue() {
     DirectoryEncryption encryption = files.getEncryption();
-    if (cipher == null && encryption.isEncrypting()) {
+    if (!isEncrypting && encryption.isEncrypting()) {
+      isEncrypting = true;
       nonce = encryption.createLogNonce();
-      cipher = encryption.getLogCipher(nonce);
+      files.beginEncryption(getEndPosition());
     }
-    return cipher;
+    return isEncrypting;
   }
 
   /** Returns whether a record of a document was appended in plaintext since the log was opened. */
@@ -263,7 +264,8 @@ public final class Log {
           (int) (position - batch.position),
           sizeBytes,
           position,
-          files.getView());
+          files.getSalt(),
+          batch.isEncrypted ? files.getView().keys : null);
     }
     return cachedReader.tryRead(position, sizeBytes);
   }
@@ -332,7 +334,7 @@ public final class Log {
     for (int index = 0; index < positions.length; index++) {
       if (records[index] == null) {
         byte[] bytes = view.read(positions[index], sizes[index]);
-        records[index] = RecordFormat.parseIntact(bytes, 0, bytes.length, positions[index], view);
+        records[index] = RecordFormat.parseIntact(bytes, 0, bytes.length, positions[index], view.salt, view.keys);
       }
     }
     return Arrays.asList(records);
@@ -493,7 +495,7 @@ public final class Log {
 
   /** Keeps segments allocated ahead, and writes the closed batch once they can hold it. */
   void adjustAllocation() {
-    if (isAwaitingSpace && closedBatch.getEndPosition() <= files.getAllocatedPosition()) {
+    if (isAwaitingSpace && closedBatch.getEndPosition() <= files.getWritablePosition()) {
       isAwaitingSpace = false;
       loop.runAs(COMMIT_QUEUE_CLASS, this::writeClosedBatch);
     }
@@ -503,13 +505,20 @@ public final class Log {
   }
 
   private void startAllocationStep() {
-    CompletableFuture<Void> step = files.adjustAllocation(getEndPosition());
+    continueAllocationAfter(files.addMissingKeys());
+    continueAllocationAfter(files.adjustAllocation(getEndPosition()));
+  }
+
+  private void continueAllocationAfter(@Nullable CompletableFuture<Void> step) {
     if (step != null) {
       haltOnFailure(step.thenRun(this::adjustAllocation));
     }
   }
 
   private void writeClosedBatch() {
+    if (isEncrypting) {
+      closedBatch.encryptRecords(files.getView());
+    }
     haltOnFailure(
         commitWriter
             .writeBatch(closedBatch, pacer.getFlushNanos())

@@ -2,7 +2,8 @@ package io.purgedb.storage.log;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.purgedb.runtime.encryption.DirectoryEncryption;
+import io.purgedb.runtime.encryption.LogKeys;
+import io.purgedb.runtime.encryption.LogKeys.Field;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param previousPosition the record that this one supersedes, or {@link #NO_POSITION}
  * @param offset the index of the record's first byte in {@code bytes}
  * @param headerSizeBytes the size up to and including the header checksum
- * @param encryption decrypts the metadata and the payload; null if they are plaintext
+ * @param keys decrypt the metadata and the payload; null if they are plaintext
  */
 public record LogRecord(
     RecordType type,
@@ -24,7 +25,7 @@ public record LogRecord(
     int offset,
     int headerSizeBytes,
     int metadataSizeBytes,
-    @Nullable DirectoryEncryption encryption) {
+    @Nullable LogKeys keys) {
   public static final long NO_POSITION = 0;
 
   static LogRecord createGap(long position, long endPosition) {
@@ -43,7 +44,7 @@ public record LogRecord(
         newOffset,
         headerSizeBytes,
         metadataSizeBytes,
-        encryption);
+        keys);
   }
 
   /** Returns this record with bytes of its own. */
@@ -63,44 +64,80 @@ public record LogRecord(
   }
 
   public ByteBuf getMetadata() {
-    return readField(getMetadataOffset(), metadataSizeBytes);
+    return readField(Field.METADATA);
   }
 
   /** Returns the payload, which only {@link #isIntact} verifies. */
   public ByteBuf getPayload() {
-    return readField(offset + headerSizeBytes, getPayloadSizeBytes());
+    return readField(Field.PAYLOAD);
   }
 
-  /** Requires that the record is encrypted. */
+  boolean hasNonce() {
+    return bytes[offset] == RecordFormat.ENCRYPTED_CODE;
+  }
+
+  /** Requires {@link #hasNonce}. */
   long getNonce() {
-    return ByteBuffer.wrap(bytes).getLong(getMetadataOffset() - Long.BYTES);
+    int nonceOffset = getMetadataOffset() - RecordFormat.KEY_ID_BYTES - RecordFormat.NONCE_BYTES;
+    return ByteBuffer.wrap(bytes).getLong(nonceOffset)
+        >>> (Long.SIZE - RecordFormat.NONCE_BYTES * Byte.SIZE);
+  }
+
+  /** Returns whether {@code field} is plaintext, or has the keys that encrypted it. */
+  boolean hasKeys(Field field) {
+    if (keys == null) {
+      return true;
+    }
+    int keyId = ByteBuffer.wrap(bytes).getInt(getMetadataOffset() - RecordFormat.KEY_ID_BYTES);
+    return keys.computeId(field, position, endPosition) == Integer.toUnsignedLong(keyId);
   }
 
   int getMetadataOffset() {
     return offset + headerSizeBytes - RecordFormat.CHECKSUM_BYTES - metadataSizeBytes;
   }
 
-  private ByteBuf readField(int startOffset, int length) {
-    if (encryption == null || length == 0) {
-      return Unpooled.wrappedBuffer(bytes).setIndex(startOffset, startOffset + length);
+  private ByteBuf readField(Field field) {
+    int length = getFieldBytes(field);
+    if (keys == null || length == 0) {
+      int fieldOffset = getFieldOffset(field);
+      return Unpooled.wrappedBuffer(bytes).setIndex(fieldOffset, fieldOffset + length);
     }
-    byte[] field = new byte[length];
-    long nonce = getNonce();
-    encryption
-        .getLogCipher(nonce)
-        .transformCopy(
-            nonce, position + startOffset - offset, bytes, startOffset, field, 0, length);
-    return Unpooled.wrappedBuffer(field);
+    byte[] plaintext = new byte[length];
+    transformField(keys, field, plaintext, 0);
+    return Unpooled.wrappedBuffer(plaintext);
+  }
+
+  /** Encrypts or decrypts {@code field} into {@code target}. */
+  void transformField(LogKeys fieldKeys, Field field, byte[] target, int targetIndex) {
+    int fieldOffset = getFieldOffset(field);
+    fieldKeys.transformRange(
+        field,
+        getNonce(),
+        position + fieldOffset - offset,
+        bytes,
+        fieldOffset,
+        target,
+        targetIndex,
+        getFieldBytes(field));
+  }
+
+  private int getFieldOffset(Field field) {
+    return field == Field.METADATA ? getMetadataOffset() : offset + headerSizeBytes;
+  }
+
+  private int getFieldBytes(Field field) {
+    return field == Field.METADATA ? metadataSizeBytes : getPayloadSizeBytes();
   }
 
   /** Returns false for a gap, and if the payload is erased, torn or damaged. */
   public boolean isIntact() {
     return type != RecordType.GAP
         && (getPayloadSizeBytes() == 0
-            || RecordFormat.hasChecksum(bytes, offset + headerSizeBytes, getPayloadSizeBytes(), 0));
+            || (RecordFormat.hasChecksum(bytes, offset + headerSizeBytes, getPayloadSizeBytes(), 0)
+ && hasKeys(Field.PAYLOAD)));
   }
 
-  private int getPayloadSizeBytes() {
+  int getPayloadSizeBytes() {
     return Math.max(0, getSizeBytes() - headerSizeBytes - RecordFormat.CHECKSUM_BYTES);
   }
 }

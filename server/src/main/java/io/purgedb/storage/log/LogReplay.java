@@ -1,5 +1,6 @@
 package io.purgedb.storage.log;
 
+import io.purgedb.runtime.encryption.MissingKeyException;
 import io.purgedb.model.Encoding;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -42,6 +43,9 @@ public final class LogReplay {
       replay.undecidedRecords.add(record);
       if (record.type() != RecordType.GAP) {
         replay.commitThrough(lastCommitEnd);
+      } else if (view.keys.isEmpty() && scanner.hasEncryptedRecord(record.position())) {
+        throw new MissingKeyException(
+            "a log is encrypted, but its files segment-keys.0 and segment-keys.1 hold no key");
       }
       if (record.type() == RecordType.COMMIT) {
         replay.commitThrough(record.position() - Encoding.readVarLong(record.getMetadata()));

@@ -68,6 +68,14 @@ public final class LogScanner {
     return lastHeader;
   }
 
+  /** Returns whether an encrypted record starts at {@code position}, with or without its keys. */
+  boolean hasEncryptedRecord(long position) throws IOException {
+    LogRecord record = readUnverifiedHeader(position, MAX_RESYNC_HEADER_BYTES);
+    return record != null
+        && record.hasNonce()
+        && RecordFormat.wasWrittenAt(record, view.salt, position);
+  }
+
   private @Nullable LogRecord readUnverifiedHeader(long position, int maxHeaderBytes)
       throws IOException {
     int prefixBytes = Math.clamp(limitPosition - position, 0, RecordFormat.MAX_PREFIX_BYTES);
@@ -76,7 +84,7 @@ public final class LogScanner {
     }
     int offset = loadWindow(position, prefixBytes);
     LogRecord record =
-        RecordFormat.parseUnverified(window, offset, prefixBytes, position, view.encryption);
+        RecordFormat.parseUnverified(window, offset, prefixBytes, position, view.keys);
     if (record == null
         || record.headerSizeBytes() > maxHeaderBytes
         || record.endPosition() > limitPosition) {

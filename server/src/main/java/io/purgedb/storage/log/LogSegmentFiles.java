@@ -1,5 +1,8 @@
 package io.purgedb.storage.log;
 
+import java.util.function.UnaryOperator;
+import io.purgedb.runtime.encryption.LogKeys;
+import io.purgedb.runtime.encryption.LogKeyFile;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.encryption.DirectoryEncryption;
@@ -20,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The files of a log. It keeps written segments allocated beyond the end of the log, which are also
  * the reserve for a full disk. A free file of the {@link SegmentList} is reused without a wipe, and
- * its records stay readable and erasable until commits overwrite them.
+ * its plaintext records stay readable and erasable until commits overwrite them. The keys of its
+ * encrypted records are destroyed before it becomes free.
  */
 public final class LogSegmentFiles {
   public static final long FIRST_POSITION = 4096;
@@ -69,6 +73,8 @@ public final class LogSegmentFiles {
   private final SegmentDirectory segmentDirectory;
   private final SegmentList segments;
   private final SegmentWiper wiper;
+  private final SegmentKeys keys;
+  private final DirectoryEncryption encryption;
   private final List<Path> obsoletePaths = new ArrayList<>();
   private boolean isRecoveryFinished;
   private @Nullable LogSegmentBuilder builder;
@@ -95,7 +101,9 @@ public final class LogSegmentFiles {
     this.fileSystem = fileSystem;
     this.directory = directory;
     this.config = config;
+    this.encryption = encryption;
     fileSystem.createDirectories(directory);
+    LogKeyFile keyFile = new LogKeyFile(fileSystem, directory, encryption);
     segmentDirectory = new SegmentDirectory(fileSystem, directory);
     Path manifestPath = directory.resolve(Manifest.FILE_NAME);
     manifest = new Manifest(manifestPath, fileSystem.open(manifestPath));
@@ -113,7 +121,8 @@ public final class LogSegmentFiles {
         header != null ? header : new FileHeader(loop.getRandom().nextLong(), FIRST_POSITION, 0);
     segments =
         new SegmentList(
-            openSegments, headerAtOpen.salt(), encryption, headerAtOpen.startPosition());
+            openSegments, headerAtOpen.salt(), keyFile.getKeys(), headerAtOpen.startPosition());
+    keys = new SegmentKeys(this, segments, keyFile);
     wiper = new SegmentWiper(this, segments, segmentDirectory, tasks);
     hasMissingSegment = !segments.isContiguous(manifest.readAllocatedPosition());
     freeBytes = fileSystem.getFreeBytes(directory);
@@ -145,7 +154,24 @@ public final class LogSegmentFiles {
   }
 
   public DirectoryEncryption getEncryption() {
-    return getView().encryption;
+    return encryption;
+  }
+
+  /** See {@link SegmentKeys#beginEncryption}. */
+  void beginEncryption(long position) {
+    keys.beginEncryption(position);
+  }
+
+  /** See {@link SegmentKeys#addMissingKeys}. */
+  @Nullable CompletableFuture<Void> addMissingKeys() {
+    return isClosed || !isRecoveryFinished ? null : keys.addMissingKeys();
+  }
+
+  /** Rewrites what is damaged in one of the two copies of the segments' keys. */
+  public CompletableFuture<Void> repairKeyFiles() {
+    return getView().keys.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : run(_ -> keys.file.repairCopies());
   }
 
   public long getSalt() {
@@ -249,7 +275,10 @@ public final class LogSegmentFiles {
    */
   CompletableFuture<Void> advanceStart(long newStartPosition, long durablePosition) {
     FileHeader header = new FileHeader(getSalt(), newStartPosition, durablePosition);
-    return run(_ -> manifest.write(header)).thenRun(() -> segments.retireBefore(newStartPosition));
+    return run(_ -> {
+          manifest.write(header);
+          keys.file.updateKeys(stored -> stored.removeBefore(newStartPosition));
+        }).thenRun(() -> segments.retireBefore(newStartPosition));
   }
 
   /** See {@link Log#stripSegment}. {@code limitPosition} is sealed. */
@@ -260,7 +289,12 @@ public final class LogSegmentFiles {
     return call(view -> {
           // Makes a loss of the copies evident.
           manifest.write(header);
-          return segmentDirectory.stripSegment(segment, view, firstPosition, limitPosition);
+          LogSegment result = segmentDirectory.stripSegment(segment, view, firstPosition, limitPosition);
+          if (result.isStripped()) {
+            keys.file.updateKeys(
+                stored -> stored.removePayloadKeys(basePosition, segment.getEndPosition()));
+          }
+          return result;
         })
         .thenCompose(
             result ->
@@ -284,6 +318,7 @@ public final class LogSegmentFiles {
     // The eraser must still reach the former records of a segment with a fence.
     if (!lacksHeaderSpace()
         || isAllocating
+        || keys.isAdding()
         || last.reuseFence() != null
         || last.capacityBytes() > maxBytes
         || !hasReadySpace(SpaceTier.COMPACTION, endPosition + last.capacityBytes())) {
@@ -292,6 +327,8 @@ public final class LogSegmentFiles {
     isAllocating = true;
     segments.removeLastSegment();
     allocatedPosition = last.basePosition();
+    UnaryOperator<LogKeys> keyChange = current -> current.truncateAt(last.basePosition());
+    segments.updateKeys(keyChange);
     return tasks
         .awaitRunningTasks()
         .thenCompose(
@@ -299,7 +336,8 @@ public final class LogSegmentFiles {
                 run(
                     view -> {
                       manifest.writeAllocatedPosition(view.salt, last.basePosition());
-                      segmentDirectory.deleteSegments(List.of(last));
+                      keys.file.updateKeys(keyChange);
+ segmentDirectory.deleteSegments(List.of(last), _ -> true);
                       fileSystem.syncDirectory(directory);
                     }))
         .thenCompose(_ -> refreshFreeSpace())
@@ -327,6 +365,8 @@ public final class LogSegmentFiles {
     long allocatedEndPosition = allocatedPosition;
     segments.retiredFence.beginWipe(startPosition);
     segments.retireBefore(startPosition);
+    UnaryOperator<LogKeys> keyChange = keys.planRecovery(endPosition);
+    segments.updateKeys(keyChange);
     return _ -> {
       fileSystem.syncDirectory(directory);
       for (Path path : obsoletePaths) {
@@ -340,8 +380,11 @@ public final class LogSegmentFiles {
           new FileHeader(
               getSalt(), startPosition, Math.max(durablePosition, getDurablePositionAtOpen())));
       long skippedPosition = view.clearOutside(startPosition, endPosition);
+      // In the other order, a crash could leave a torn first batch without any key.
+      keys.file.updateKeys(keyChange);
+      keys.file.reserveSlots(view.segments.size());
       for (LogSegment segment : detached) {
-        segmentDirectory.deleteSegments(List.of(segment));
+        segmentDirectory.deleteSegments(List.of(segment), _ -> true);
         fileSystem.syncDirectory(directory);
       }
       manifest.writeAllocatedPosition(view.salt, allocatedEndPosition);
@@ -374,7 +417,12 @@ public final class LogSegmentFiles {
     return detached;
   }
 
-  /** Returns the position below which the log can be written. */
+  /** Returns the position below which the log has segments, and the keys that it needs. */
+  long getWritablePosition() {
+    return Math.min(allocatedPosition, keys.getEndPosition());
+  }
+
+  /** Returns the position below which the log has segments. */
   long getAllocatedPosition() {
     return allocatedPosition;
   }
@@ -479,6 +527,7 @@ public final class LogSegmentFiles {
         .thenAccept(
             measuredBytes -> {
               freeBytes = measuredBytes;
+              keys.permitRetry();
               isDiskFull &= measuredBytes < 2 * getLargestCapacityBytes();
             });
   }
@@ -553,7 +602,8 @@ public final class LogSegmentFiles {
     }
     builder = current;
     long basePosition = allocatedPosition;
-    return call(_ -> {
+    return call(view -> {
+          keys.file.reserveSlots(view.segments.size());
           LogSegment segment = current.fillZeros(dueBytes, basePosition);
           return Optional.ofNullable(segment == null ? null : recordSegment(segment));
         })

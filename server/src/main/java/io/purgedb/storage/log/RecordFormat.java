@@ -3,8 +3,8 @@ package io.purgedb.storage.log;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Checksums;
 import io.purgedb.model.Encoding;
-import io.purgedb.runtime.encryption.DirectoryEncryption;
-import io.purgedb.runtime.encryption.StreamCipher;
+import io.purgedb.runtime.encryption.LogKeys;
+import io.purgedb.runtime.encryption.LogKeys.Field;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * varint   metadata size
  * varint   payload size
  * varint   distance to the superseded record, or 0
- * long     nonce, if the record is encrypted
+ * 6 bytes  nonce, if the record is encrypted
+ * int      the id of its keys, if the record is encrypted
  * bytes    metadata
  * int      CRC32C of the above, XOR a hash of the log's salt and the record's position
  * bytes    payload
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Erasure overwrites the last two fields and never the header, so zeros do not end a replay.
  *
  * <p>Encryption covers the metadata and the payload, at the offsets that are their log positions.
- * The checksums are those of the ciphertext, so they can be verified without a key.
+ * The checksums are those of the ciphertext, so they need no decryption. A record whose keys are
+ * missing or have another id is invalid, as a damaged one is.
  */
 public final class RecordFormat {
   public static final int CHECKSUM_BYTES = Integer.BYTES;
@@ -39,6 +41,9 @@ public final class RecordFormat {
   static final int MAX_PREFIX_BYTES = 1 + 1 + 5 + 5 + 10;
 
   static final byte ENCRYPTED_CODE = (byte) 0xF7;
+
+  static final int NONCE_BYTES = 6;
+  static final int KEY_ID_BYTES = Integer.BYTES;
 
   private static final int MAX_FIELD_BYTES = 1 << 29;
   private static final VarHandle INT_VIEW =
@@ -63,7 +68,8 @@ public final class RecordFormat {
   /**
    * Appends a record to the heap buffer {@code target}, consuming both source buffers.
    *
-   * @param cipher encrypts the record with {@code nonce}, unless it is null
+   * @param isEncrypted whether the record stores {@code nonce}. Its fields stay in plaintext until
+   *     {@link #encryptRecord}, because their segments may not exist yet
    */
   static void writeRecord(
       ByteBuf target,
@@ -73,13 +79,13 @@ public final class RecordFormat {
       long previousPosition,
       ByteBuf metadata,
       ByteBuf payload,
-      @Nullable StreamCipher cipher,
+      boolean isEncrypted,
       long nonce) {
     if (Math.max(metadata.readableBytes(), payload.readableBytes()) > MAX_FIELD_BYTES) {
       throw new IllegalArgumentException("a record field exceeds " + MAX_FIELD_BYTES + " bytes");
     }
     int startIndex = target.writerIndex();
-    if (cipher != null) {
+    if (isEncrypted) {
       target.writeByte(ENCRYPTED_CODE);
     }
     target.writeByte(type.code);
@@ -87,26 +93,44 @@ public final class RecordFormat {
     Encoding.writeVarLong(target, payload.readableBytes());
     Encoding.writeVarLong(
         target, previousPosition == LogRecord.NO_POSITION ? 0 : position - previousPosition);
-    if (cipher != null) {
-      target.writeLong(nonce);
+    if (isEncrypted) {
+      target.writeShort((int) (nonce >>> Integer.SIZE)).writeInt((int) nonce);
+      target.writeZero(KEY_ID_BYTES);
     }
-    appendField(target, metadata, cipher, nonce, position + target.writerIndex() - startIndex);
+    target.writeBytes(metadata);
     appendChecksum(target, startIndex, computeMask(salt, position));
     if (payload.isReadable()) {
       int payloadIndex = target.writerIndex();
-      appendField(target, payload, cipher, nonce, position + payloadIndex - startIndex);
+      target.writeBytes(payload);
       appendChecksum(target, payloadIndex, 0);
     }
   }
 
-  private static void appendField(
-      ByteBuf target, ByteBuf field, @Nullable StreamCipher cipher, long nonce, long position) {
-    int index = target.arrayOffset() + target.writerIndex();
-    int length = field.readableBytes();
-    target.writeBytes(field);
-    if (cipher != null) {
-      cipher.transformInPlace(nonce, position, target.array(), index, length);
+  /** Encrypts, in place, a {@code record} from {@link #writeRecord} that {@code keys} cover. */
+  static void encryptRecord(LogRecord record, LogKeys keys, long salt) {
+    long keyId = keys.computeId(Field.PAYLOAD, record.position(), record.endPosition());
+    if (keyId == LogKeys.NO_ID) {
+      throw new IllegalStateException("the record at " + record.position() + " has no keys");
     }
+    byte[] bytes = record.bytes();
+    int offset = record.offset();
+    int payloadOffset = offset + record.headerSizeBytes();
+    int payloadBytes = record.getPayloadSizeBytes();
+    INT_VIEW.set(bytes, record.getMetadataOffset() - KEY_ID_BYTES, (int) keyId);
+    record.transformField(keys, Field.METADATA, bytes, record.getMetadataOffset());
+    setChecksum(
+        bytes,
+        offset,
+        record.headerSizeBytes() - CHECKSUM_BYTES,
+        computeMask(salt, record.position()));
+    if (payloadBytes > 0) {
+      record.transformField(keys, Field.PAYLOAD, bytes, payloadOffset);
+      setChecksum(bytes, payloadOffset, payloadBytes, 0);
+    }
+  }
+
+  private static void setChecksum(byte[] bytes, int offset, int length, int mask) {
+    INT_VIEW.set(bytes, offset + length, Checksums.computeCrc32c(bytes, offset, length) ^ mask);
   }
 
   /** Returns the size of a record that has neither a payload nor a superseded record. */
@@ -127,9 +151,11 @@ public final class RecordFormat {
 
   /**
    * Decodes the prefix at {@code offset} without verifying it, or returns null if it is invalid.
+   *
+   * @param keys null if {@link #encryptRecord} has not run yet
    */
   static @Nullable LogRecord parseUnverified(
-      byte[] bytes, int offset, int length, long position, DirectoryEncryption encryption) {
+      byte[] bytes, int offset, int length, long position, @Nullable LogKeys keys) {
     boolean isEncrypted = length > 1 && bytes[offset] == ENCRYPTED_CODE;
     int typeOffset = isEncrypted ? offset + 1 : offset;
     if (length == 0 || !isTypeCode(bytes[typeOffset])) {
@@ -148,7 +174,7 @@ public final class RecordFormat {
     if ((metadataSize | payloadSize) < 0 || Math.max(metadataSize, payloadSize) > MAX_FIELD_BYTES) {
       return null;
     }
-    int metadataOffset = isEncrypted ? prefixEndOffset + Long.BYTES : prefixEndOffset;
+    int metadataOffset = isEncrypted ? prefixEndOffset + NONCE_BYTES + KEY_ID_BYTES : prefixEndOffset;
     int headerSize = metadataOffset - offset + (int) metadataSize + CHECKSUM_BYTES;
     return new LogRecord(
         TYPES[bytes[typeOffset] - RecordType.COMMIT.code],
@@ -159,11 +185,11 @@ public final class RecordFormat {
         offset,
         headerSize,
         (int) metadataSize,
-        isEncrypted ? encryption : null);
+        isEncrypted ? keys : null);
   }
 
   static boolean hasValidHeader(LogRecord record, long salt) {
-    return wasWrittenAt(record, salt, record.position());
+    return wasWrittenAt(record, salt, record.position()) && record.hasKeys(Field.METADATA);
   }
 
   /** Returns whether the header checksum of {@code record} is the one for {@code position}. */
@@ -177,11 +203,11 @@ public final class RecordFormat {
 
   /** Returns the intact record of exactly {@code sizeBytes} at {@code offset}, or a gap. */
   static LogRecord parseIntact(
-      byte[] bytes, int offset, int sizeBytes, long position, SegmentView view) {
-    LogRecord record = parseUnverified(bytes, offset, sizeBytes, position, view.encryption);
+      byte[] bytes, int offset, int sizeBytes, long position, long salt, @Nullable LogKeys keys) {
+    LogRecord record = parseUnverified(bytes, offset, sizeBytes, position, keys);
     return record != null
             && record.endPosition() == position + sizeBytes
-            && hasValidHeader(record, view.salt)
+            && hasValidHeader(record, salt)
             && record.isIntact()
         ? record
         : LogRecord.createGap(position, position + sizeBytes);

@@ -1,6 +1,10 @@
 package io.purgedb.storage.log;
 
 import io.purgedb.runtime.encryption.DirectoryEncryption;
+import io.purgedb.runtime.encryption.LogKeyFile;
+import io.purgedb.runtime.encryption.LogKeys;
+import io.purgedb.runtime.encryption.LogKeys.Field;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -8,27 +12,30 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decrypts the segment files of one log for a search. It applies each nonce that occurs in a file
- * to all its bytes, so it also reveals torn, damaged and partly overwritten records.
+ * Decrypts the segment files of one log for a search. It applies each key that exists for the
+ * present or the former range of a file, with each nonce that occurs in it, to all its bytes. So it
+ * also reveals torn, damaged and partly overwritten records.
  */
 public final class SegmentDecryptor {
-  /**
-   * The bytes after a file's header, under one keystream or as they are stored.
-   *
-   * @param streamId is equal in the versions of adjacent files that continue each other
-   */
+  /** It is equal in the versions of adjacent files that continue each other. */
+  public record Keystream(int keyFileIndex, Field field, long nonce, boolean isFormer) {}
+
+  /** The bytes after a file's header, under {@code keystream} or, if that is null, as stored. */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Version(long streamId, byte[] bytes) {}
+  public record Version(@Nullable Keystream keystream, byte[] bytes) {}
 
-  private static final long STORED_STREAM_ID = 0;
-
-  private final DirectoryEncryption encryption;
+  private final List<LogKeys> keyFiles = new ArrayList<>();
   private Set<Long> precedingNonces = Set.of();
 
-  public SegmentDecryptor(DirectoryEncryption encryption) {
-    this.encryption = encryption;
+  /** {@code keyFileContents} are those of the log's {@link LogKeyFile#listPaths} that exist. */
+  public SegmentDecryptor(DirectoryEncryption encryption, List<byte[]> keyFileContents)
+      throws IOException {
+    for (ByteBuffer content : keyFileContents.stream().map(ByteBuffer::wrap).distinct().toList()) {
+      keyFiles.add(LogKeyFile.parseKeys(content.array(), encryption));
+    }
   }
 
   /** The segment files of an index have shorter names. */
@@ -42,45 +49,57 @@ public final class SegmentDecryptor {
       return List.of();
     }
     byte[] stored = Arrays.copyOfRange(content, FileHeader.SIZE_BYTES, content.length);
-    List<Version> versions = new ArrayList<>(List.of(new Version(STORED_STREAM_ID, stored)));
-    if (Arrays.equals(stored, new byte[stored.length])) {
+    List<Version> versions = new ArrayList<>(List.of(new Version(null, stored)));
+    if (keyFiles.isEmpty() || Arrays.equals(stored, new byte[stored.length])) {
       return versions;
     }
     long basePosition = Long.parseLong(String.valueOf(path.getFileName()), 0, 16, 16);
     // Without the checksum, so that damage to another field hides nothing.
     long formerBasePosition = ByteBuffer.wrap(content).getLong(FileHeader.START_POSITION_OFFSET);
-    Set<Long> ownNonces = findNonces(stored);
+    Set<Long> ownNonces = findNonces(stored, basePosition, formerBasePosition);
     Set<Long> nonces = new TreeSet<>(ownNonces);
     nonces.addAll(precedingNonces);
     precedingNonces = ownNonces.isEmpty() ? precedingNonces : ownNonces;
-    for (long nonce : nonces) {
-      versions.add(new Version(nonce, decryptBytes(stored, nonce, basePosition)));
-      if (formerBasePosition > LogRecord.NO_POSITION) {
-        versions.add(new Version(~nonce, decryptBytes(stored, nonce, formerBasePosition)));
+    for (long position : List.of(basePosition, formerBasePosition)) {
+      for (int keyFileIndex = 0; keyFileIndex < keyFiles.size(); keyFileIndex++) {
+        for (Field field : Field.values()) {
+          for (long nonce : nonces) {
+            byte[] bytes = stored.clone();
+            keyFiles
+                .get(keyFileIndex)
+                .transformRange(field, nonce, position, stored, 0, bytes, 0, bytes.length);
+            if (position > LogRecord.NO_POSITION && !Arrays.equals(bytes, stored)) {
+              Keystream keystream =
+                  new Keystream(keyFileIndex, field, nonce, position != basePosition);
+              versions.add(new Version(keystream, bytes));
+            }
+          }
+        }
       }
     }
     return versions;
   }
 
-  private Set<Long> findNonces(byte[] bytes) {
+  /** Returns the nonces of the records that have the id of an existing key. */
+  private Set<Long> findNonces(byte[] bytes, long... basePositions) {
     Set<Long> nonces = new TreeSet<>();
     for (int offset = 0; offset < bytes.length; offset++) {
-      LogRecord record =
-          bytes[offset] == RecordFormat.ENCRYPTED_CODE
-              ? RecordFormat.parseUnverified(bytes, offset, bytes.length - offset, 0, encryption)
-              : null;
-      if (record != null
-          && record.getMetadataOffset() <= bytes.length
-          && encryption.isLogNonce(record.getNonce())) {
-        nonces.add(record.getNonce());
+      if (bytes[offset] != RecordFormat.ENCRYPTED_CODE) {
+        continue;
+      }
+      for (long basePosition : basePositions) {
+        for (LogKeys keys : keyFiles) {
+          LogRecord record =
+              RecordFormat.parseUnverified(
+                  bytes, offset, bytes.length - offset, basePosition + offset, keys);
+          if (record != null
+              && record.getMetadataOffset() <= bytes.length
+              && record.hasKeys(Field.METADATA)) {
+            nonces.add(record.getNonce());
+          }
+        }
       }
     }
     return nonces;
-  }
-
-  private byte[] decryptBytes(byte[] stored, long nonce, long position) {
-    byte[] bytes = stored.clone();
-    encryption.getLogCipher(nonce).transformInPlace(nonce, position, bytes, 0, bytes.length);
-    return bytes;
   }
 }

@@ -1,5 +1,6 @@
 package io.purgedb.storage.log;
 
+import java.util.function.Predicate;
 import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileHandle;
@@ -130,11 +131,16 @@ record SegmentDirectory(FileSystem fileSystem, Path path) {
     return segment;
   }
 
-  /** Requires that each of {@code segments} is stripped or wiped. */
-  void deleteSegments(List<LogSegment> segments) throws IOException {
+  /**
+   * Requires that each of {@code segments} is stripped or wiped.
+   *
+   * @param needsZeros whether a header file holds more than the ciphertext of destroyed keys
+   */
+  void deleteSegments(List<LogSegment> segments, Predicate<LogSegment> needsZeros)
+      throws IOException {
     for (LogSegment segment : segments) {
       segment.file().close();
-      if (segment.isStripped()) {
+      if (segment.isStripped() && needsZeros.test(segment)) {
         FileEraser.eraseFile(fileSystem, segment.getPath(path));
       } else {
         fileSystem.delete(segment.getPath(path));

@@ -1,6 +1,7 @@
 package io.purgedb.storage.log;
 
-import io.purgedb.runtime.encryption.DirectoryEncryption;
+import java.util.function.UnaryOperator;
+import io.purgedb.runtime.encryption.LogKeys;
 import io.purgedb.runtime.io.FileHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,7 +22,6 @@ final class SegmentList {
   final OverwriteFence retiredFence = new OverwriteFence();
 
   private final long salt;
-  private final DirectoryEncryption encryption;
   private final List<LogSegment> segments;
 
   /** These two lists have those that may hold records, whether or not their files are reused. */
@@ -33,6 +33,9 @@ final class SegmentList {
   /** The stripped segments that no link reaches any more, until their files are erased. */
   private final List<LogSegment> unreachableSegments = new ArrayList<>();
 
+  /** A key that is destroyed in the files stays here while tasks may read its segment. */
+  private LogKeys keys;
+
   private SegmentView view;
   private long startPosition;
   private long largestCapacityBytes;
@@ -40,12 +43,12 @@ final class SegmentList {
   private long sizeBytes;
 
   SegmentList(
-      List<LogSegment> segments, long salt, DirectoryEncryption encryption, long startPosition) {
+      List<LogSegment> segments, long salt, LogKeys keys, long startPosition) {
     this.segments = new ArrayList<>(segments);
     this.salt = salt;
-    this.encryption = encryption;
+    this.keys = keys;
     this.startPosition = startPosition;
-    view = new SegmentView(segments, 0, List.of(), retiredFence, salt, encryption);
+    view = new SegmentView(segments, 0, List.of(), retiredFence, salt, keys);
   }
 
   SegmentView getView() {
@@ -136,6 +139,11 @@ final class SegmentList {
       position = Math.max(position, segment.getEndPosition());
     }
     return position >= minEndPosition;
+  }
+
+  void updateKeys(UnaryOperator<LogKeys> change) {
+    keys = change.apply(keys);
+    rebuildView();
   }
 
   void addSegment(LogSegment segment) {
@@ -248,9 +256,17 @@ final class SegmentList {
     replacedSegments.removeIf(FencedSegment::isOverwritten);
     List<LogSegment> allSegments = new ArrayList<>(retiredSegments);
     allSegments.addAll(segments);
+    keys =
+        keys.removeBefore(
+            Stream.of(
+                    unreachableSegments.stream(),
+                    allSegments.stream())
+                .flatMapToLong(each -> each.limit(1).mapToLong(LogSegment::basePosition))
+                .min()
+                .orElse(0));
     view =
         new SegmentView(
-            allSegments, retiredSegments.size(), replacedSegments, retiredFence, salt, encryption);
+            allSegments, retiredSegments.size(), replacedSegments, retiredFence, salt, keys);
     largestCapacityBytes = 0;
     strippedBytes = 0;
     sizeBytes = 0;

@@ -1,6 +1,6 @@
 package io.purgedb.storage.log;
 
-import io.purgedb.runtime.encryption.DirectoryEncryption;
+import io.purgedb.runtime.encryption.LogKeys;
 import io.purgedb.runtime.io.FileHandle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -52,8 +52,10 @@ public final class SegmentView {
               return;
             }
             if (index < retiredCount) {
-              fence.writeZeros(segment, from, to);
-            } else if (!segment.writeZeros(from, to, clearsBadBlocks)) {
+              zeroFreeSegment(fence, segment, from, to);
+              return;
+            }
+            if (!segment.writeZeros(from, to, clearsBadBlocks)) {
               skippedPosition = Math.max(skippedPosition, to + FileHandle.BLOCK_BYTES);
             }
             dirtyFiles.add(segment.file());
@@ -64,9 +66,19 @@ public final class SegmentView {
         throws IOException {
       for (FencedSegment replaced : replacedSegments) {
         if (replaced.segment().basePosition() == basePosition) {
-          replaced.fence().writeZeros(replaced.segment(), fromPosition, toPosition);
-          dirtyFiles.add(replaced.segment().file());
+          zeroFreeSegment(replaced.fence(), replaced.segment(), fromPosition, toPosition);
         }
+      }
+    }
+
+    /** Skips the encrypted part, whose keys were destroyed before the segment became free. */
+    private void zeroFreeSegment(
+        OverwriteFence segmentFence, LogSegment segment, long fromPosition, long toPosition)
+        throws IOException {
+      long endPosition = Math.min(toPosition, findEncryptedStart(segment));
+      if (fromPosition < endPosition) {
+        segmentFence.writeZeros(segment, fromPosition, endPosition);
+        dirtyFiles.add(segment.file());
       }
     }
 
@@ -94,7 +106,7 @@ public final class SegmentView {
 
   final List<LogSegment> segments;
   final long salt;
-  final DirectoryEncryption encryption;
+  final LogKeys keys;
   private final int retiredCount;
   private final List<FencedSegment> replacedSegments;
   private final OverwriteFence fence;
@@ -111,13 +123,13 @@ public final class SegmentView {
       List<FencedSegment> replacedSegments,
       OverwriteFence fence,
       long salt,
-      DirectoryEncryption encryption) {
+      LogKeys keys) {
     this.replacedSegments = List.copyOf(replacedSegments);
     this.retiredCount = retiredCount;
     this.fence = fence;
     this.segments = List.copyOf(segments);
     this.salt = salt;
-    this.encryption = encryption;
+    this.keys = keys;
     this.basePositions = segments.stream().mapToLong(LogSegment::basePosition).toArray();
     long spanBytes = segments.isEmpty() ? 0 : getEndPosition() - basePositions[0];
     this.bucketIndexes = new int[BUCKETS_PER_SEGMENT * segments.size() + 1];
@@ -127,6 +139,11 @@ public final class SegmentView {
           Arrays.binarySearch(basePositions, basePositions[0] + ((long) bucket << bucketBits));
       bucketIndexes[bucket] = index >= 0 ? index : -index - 2;
     }
+  }
+
+  /** Returns the position from which {@code segment} has keys of its own, or its end. */
+  long findEncryptedStart(LogSegment segment) {
+    return keys.findExclusiveStart(segment.basePosition(), segment.getEndPosition());
   }
 
   public Writer createWriter() {

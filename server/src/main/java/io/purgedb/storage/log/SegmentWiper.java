@@ -3,7 +3,7 @@ package io.purgedb.storage.log;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Zeroes and deletes the files that a log no longer needs. */
+/** Deletes the files that a log no longer needs, after it has zeroed their plaintext ranges. */
 final class SegmentWiper {
   private final LogSegmentFiles files;
   private final SegmentList segments;
@@ -71,7 +71,8 @@ final class SegmentWiper {
   private CompletableFuture<Void> deleteFiles(List<LogSegment> removed) {
     return tasks
         .awaitRunningTasks()
-        .thenCompose(_ -> files.run(_ -> segmentDirectory.deleteSegments(removed)));
+        .thenCompose(_ -> files.run(
+   view -> segmentDirectory.deleteSegments(removed, segment -> view.findEncryptedStart(segment) > segment.basePosition())));
   }
 
   CompletableFuture<Void> awaitWipes() {

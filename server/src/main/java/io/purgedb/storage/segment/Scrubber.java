@@ -122,6 +122,7 @@ final class Scrubber {
         .forEachOrdered(pendingFiles::add);
     registryPage = getNextFileId() == firstFileId ? firstPage : 0;
     stepCount = 0;
+    store.log.haltOnFailure(files.repairKeyFiles());
     runStep();
   }
 

@@ -20,7 +20,6 @@ import io.purgedb.storage.state.StoreState;
 import io.purgedb.storage.table.KeyTable;
 import io.purgedb.storage.table.LiveByteMap;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -145,12 +144,7 @@ final class StoreRecovery {
 
   private void replayLog(LogSegmentFiles files, long startPosition, long syncedPosition)
       throws IOException {
-    try {
-      endPosition =
-          LogReplay.replay(files.getView(), startPosition, syncedPosition, this::replayRecord);
-    } catch (UncheckedIOException missingKey) {
-      throw missingKey.getCause();
-    }
+    endPosition = LogReplay.replay(files.getView(), startPosition, syncedPosition, this::replayRecord);
   }
 
   /**

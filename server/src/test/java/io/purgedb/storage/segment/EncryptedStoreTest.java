@@ -1,5 +1,7 @@
 package io.purgedb.storage.segment;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.purgedb.runtime.encryption.LogKeyFile;
 import static io.purgedb.storage.segment.StoreFixture.SHARD;
 import static io.purgedb.storage.segment.StoreFixture.encode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -28,6 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class EncryptedStoreTest {
   private static final List<Path> KEY_FILES = List.of(Path.of("/key.0"), Path.of("/key.1"));
+
+  private static final List<Path> LOG_KEY_FILES = LogKeyFile.listPaths(StoreFixture.DIRECTORY);
 
   private StoreFixture fixture;
 
@@ -77,27 +81,106 @@ final class EncryptedStoreTest {
     assertThat(ciphertexts).hasSize(20);
   }
 
+  /** The former keys show that the ciphertext is still there, and that the search would find it. */
   @Test
-  void searchFindsTheFormerRecordsOfAReusedFileUntilTheirErasure() {
+  void compactionDestroysTheKeysOfAFileBeforeItsReuse() throws IOException {
     createStore(3, /* hasKey= */ true);
     boolean hasFoundFormerRecord = false;
-    for (int index = 0; index < 400; index++) {
-      fixture.write("id", "qzformer " + "x".repeat(100));
-      fixture.runMaintenance();
+    for (int index = 0; index < 200 && !hasFoundFormerRecord; index++) {
+      byte[] formerKeys = fixture.fileSystem.readAllBytes(LOG_KEY_FILES.getFirst());
+      for (int count = 0; count < 10; count++) {
+        fixture.write("id", "qzformer " + "x".repeat(100));
+        fixture.runMaintenance();
+      }
       // The last segment is ready, so it holds no record of its own range.
-      hasFoundFormerRecord |=
-          index % 10 == 0
-              && fixture
-                  .fileSystem
-                  .findFilesContaining("qzformer")
-                  .contains(fixture.listSegments().getLast());
+      Path readySegment = fixture.listSegments().getLast();
+      assertThat(fixture.fileSystem.findFilesContaining("qzformer"))
+          .isNotEmpty()
+          .doesNotContain(readySegment);
+      hasFoundFormerRecord =
+          copyDiskWithKeys(formerKeys).findFilesContaining("qzformer").contains(readySegment);
     }
     assertThat(hasFoundFormerRecord).isTrue();
+  }
 
+  /** A copy of the segment stands for blocks that the device has remapped. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rewriteMakesEarlierCopiesOfASegmentUnreadable(boolean isDiskFull) throws IOException {
+    createStore(6, /* hasKey= */ true);
+    fixture.write("id", "qzbody");
+    for (int index = 0; index < 60; index++) {
+      fixture.write("other", "x".repeat(100));
+      fixture.sync();
+    }
+    Path segment = fixture.fileSystem.findFilesContaining("qzbody").getFirst();
+    byte[] remappedBlocks = fixture.fileSystem.readAllBytes(segment);
     fixture.purge("id");
-    fixture.scheduler.runFor(Duration.ofSeconds(5));
+    if (isDiskFull) {
+      fixture.fileSystem.setCapacityBytes(fixture.fileSystem.getUsedBytes());
+    }
 
-    assertThat(fixture.fileSystem.containsText("qzformer")).isFalse();
+    fixture.scheduler.await(fixture.store.compact());
+
+    fixture.kill();
+    fixture.fileSystem.losePower();
+    fixture.fileSystem.cancelFaults();
+    fixture.fileSystem.open(segment).write(ByteBuffer.wrap(remappedBlocks), 0);
+    assertThat(fixture.fileSystem.containsText("x".repeat(100))).isTrue();
+    assertThat(fixture.fileSystem.containsText("qzbody")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,delete", "1,delete", "0,flip", "1,flip", "0,unreadable", "1,unreadable"})
+  void eitherCopyOfTheSegmentKeysRepairsTheOther(int copyIndex, String fault) throws IOException {
+    createStore(7, /* hasKey= */ true);
+    Document document = fixture.write("id", "qzbody");
+    fixture.sync();
+    for (Path path : List.of(LOG_KEY_FILES.get(copyIndex), LOG_KEY_FILES.get(1 - copyIndex))) {
+      fixture.kill();
+      switch (fault) {
+        case "delete" -> fixture.fileSystem.delete(path);
+        case "flip" -> fixture.fileSystem.flipBit(path, 30);
+        default -> fixture.fileSystem.injectReadError(path, 30);
+      }
+      fixture.open();
+      fixture.sync();
+      assertThat(encode(fixture.load("id"))).isEqualTo(encode(document));
+    }
+  }
+
+  @Test
+  void keyThatIsDamagedInBothCopiesCountsAsDamageOfItsSegment() {
+    createStore(8, /* hasKey= */ true);
+    fixture.write("id", "qzbody");
+    for (int index = 0; index < 30; index++) {
+      fixture.write("other" + index, "x".repeat(100));
+      fixture.sync();
+    }
+    long continuityId = fixture.store.getContinuityId();
+    fixture.kill();
+    LOG_KEY_FILES.forEach(path -> fixture.fileSystem.flipBit(path, 30));
+
+    fixture.open();
+
+    assertThat(fixture.store.getContinuityId()).isNotEqualTo(continuityId);
+    assertThat(fixture.store.getAttribute(SegmentStore.LOSS_ATTRIBUTE)).isNotNull();
+  }
+
+  @Test
+  void lostSegmentKeysStopTheStartAndDiscardNoRecord() throws IOException {
+    createStore(9, /* hasKey= */ true);
+    fixture.write("id", "qzbody");
+    fixture.sync();
+    fixture.kill();
+    String segments = readSegments();
+    for (Path path : LOG_KEY_FILES) {
+      fixture.fileSystem.delete(path);
+    }
+
+    assertThatThrownBy(fixture::open).hasCauseInstanceOf(MissingKeyException.class);
+
+    assertThat(readSegments()).isEqualTo(segments);
   }
 
   @ParameterizedTest
@@ -175,6 +258,13 @@ final class EncryptedStoreTest {
             new SimulatedEncryption(seed, 0).setHasKey(hasKey));
     fixture.store.createShard(SHARD);
     fixture.sync();
+  }
+
+  private SimulatedFileSystem copyDiskWithKeys(byte[] logKeys) throws IOException {
+    SimulatedFileSystem copy = new SimulatedFileSystem(new SplittableRandom(0));
+    copy.restore(fixture.fileSystem.createSnapshot());
+    copy.open(LOG_KEY_FILES.getFirst()).write(ByteBuffer.wrap(logKeys), 0);
+    return copy;
   }
 
   private String readStoredBytes() {

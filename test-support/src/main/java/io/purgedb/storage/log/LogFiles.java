@@ -1,5 +1,9 @@
 package io.purgedb.storage.log;
 
+import io.purgedb.storage.log.SegmentDecryptor.Keystream;
+import io.purgedb.runtime.encryption.LogKeys.Field;
+import io.purgedb.runtime.encryption.LogKeyFile;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.purgedb.runtime.encryption.DirectoryEncryption;
@@ -9,7 +13,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -17,14 +20,22 @@ import java.util.Map;
 public final class LogFiles {
   private LogFiles() {}
 
+  /** Returns the key files of the log in the directory of {@code path}, if it has one. */
+  public static List<byte[]> listKeyFiles(Map<Path, byte[]> files, Path path) {
+    return LogKeyFile.listPaths(path.resolveSibling("")).stream()
+        .filter(files::containsKey)
+        .map(files::get)
+        .toList();
+  }
+
   /** Replaces each encrypted record in {@code content}, a copy of the segment at {@code path}. */
   public static void decryptSegment(
-      Map<Path, byte[]> files, Path path, DirectoryEncryption encryption, byte[] content) {
+      Map<Path, byte[]> files, Path path, DirectoryEncryption encryption, byte[] content) throws IOException {
     byte[] stored = requireNonNull(files.get(path));
     if (stored.length <= FileHeader.SIZE_BYTES) {
       return;
     }
-    SegmentDecryptor decryptor = new SegmentDecryptor(encryption);
+    SegmentDecryptor decryptor = new SegmentDecryptor(encryption, listKeyFiles(files, path));
     files.keySet().stream()
         .filter(
             other ->
@@ -33,30 +44,43 @@ public final class LogFiles {
         .sorted()
         .forEach(other -> decryptor.listVersions(other, requireNonNull(files.get(other))));
     List<SegmentDecryptor.Version> versions = decryptor.listVersions(path, stored);
-    Map<Long, byte[]> bytesByStream = new HashMap<>();
-    versions.forEach(version -> bytesByStream.put(version.streamId(), version.bytes()));
     long salt = ByteBuffer.wrap(stored).getLong(2 * Integer.BYTES);
     long formerPosition = ByteBuffer.wrap(stored).getLong(FileHeader.START_POSITION_OFFSET);
     long basePosition = Long.parseLong(path.getFileName().toString(), 0, 16, 16);
     byte[] body = versions.getFirst().bytes();
-    // The file may start within a record.
-    byte[] current = versions.get(Math.min(1, versions.size() - 1)).bytes();
+    // The file may start within a payload.
+    byte[] metadata = body;
+    byte[] payload = findVersion(versions, each -> each.field() == Field.PAYLOAD);
+    int payloadOffset = 0;
     for (int offset = 0; offset < body.length; offset++) {
       int length = body.length - offset;
       LogRecord record =
-          RecordFormat.parseUnverified(body, offset, length, basePosition + offset, encryption);
+          RecordFormat.parseUnverified(body, offset, length, basePosition + offset, null);
       if (record != null && record.headerSizeBytes() <= length) {
         boolean isFormer = RecordFormat.wasWrittenAt(record, salt, formerPosition + offset);
         if (isFormer || RecordFormat.hasValidHeader(record, salt)) {
-          current =
-              record.encryption() == null
-                  ? body
-                  : requireNonNull(
-                      bytesByStream.get(isFormer ? ~record.getNonce() : record.getNonce()));
+          Predicate<Keystream> isOwn =
+              each ->
+                  record.hasNonce()
+                      && each.nonce() == record.getNonce()
+                      && each.isFormer() == isFormer;
+          metadata = findVersion(versions, isOwn.and(each -> each.field() == Field.METADATA));
+          payload = findVersion(versions, isOwn.and(each -> each.field() == Field.PAYLOAD));
+          payloadOffset = offset + record.headerSizeBytes();
         }
       }
-      content[FileHeader.SIZE_BYTES + offset] = current[offset];
+      content[FileHeader.SIZE_BYTES + offset] = (offset < payloadOffset ? metadata : payload)[offset];
     }
+  }
+
+  /** Returns the first version whose keystream meets {@code condition}, or the stored bytes. */
+  private static byte[] findVersion(
+      List<SegmentDecryptor.Version> versions, Predicate<Keystream> condition) {
+    return versions.stream()
+        .filter(version -> version.keystream() != null && condition.test(version.keystream()))
+        .findFirst()
+        .orElse(versions.getFirst())
+        .bytes();
   }
 
   /** Deletes the last {@code count} ready segments, as if they were never allocated. */
