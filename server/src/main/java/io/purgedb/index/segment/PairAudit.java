@@ -7,7 +7,7 @@ import io.purgedb.index.postings.PairTerms;
 import it.unimi.dsi.fastutil.longs.Long2ByteMap;
 import it.unimi.dsi.fastutil.longs.Long2ByteOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
@@ -20,21 +20,21 @@ final class PairAudit {
   private static final int MAX_FREQUENCY = 0xFF;
 
   /** By the number of a word. */
-  private final LongArrayList termHashes = LongArrayList.of(0);
+  private long[] termHashes = {0};
 
   private final Long2ByteMap levelsByTermHash = new Long2ByteOpenHashMap();
 
   void addWord(long termHash, int pairCode) {
-    termHashes.size(Math.max(termHashes.size(), PairTerms.getNumber(pairCode) + 1));
-    termHashes.set(PairTerms.getNumber(pairCode), termHash);
+    termHashes = LongArrays.grow(termHashes, PairTerms.getNumber(pairCode) + 1);
+    termHashes[PairTerms.getNumber(pairCode)] = termHash;
     levelsByTermHash.put(termHash, (byte) PairTerms.getLevel(pairCode));
   }
 
   /** Returns the hash of a stored pair term, whose words have been added. */
   long computeTermHash(byte[] term, int offset) {
     return combineHashes(
-        termHashes.getLong(PairTerms.getFirstNumber(term, offset)),
-        termHashes.getLong(PairTerms.getSecondNumber(term, offset)));
+        termHashes[PairTerms.getFirstNumber(term, offset)],
+        termHashes[PairTerms.getSecondNumber(term, offset)]);
   }
 
   static long computePostingHash(long pairHash, int frequency) {
@@ -48,20 +48,25 @@ final class PairAudit {
     if (levelsByTermHash.isEmpty()) {
       return 0;
     }
-    Long2IntOpenHashMap frequencies = new Long2IntOpenHashMap();
-    for (long hash : wordHashes) {
-      frequencies.addTo(hash, 1);
+    // The load factor keeps the probes short.
+    Long2IntOpenHashMap frequencies = new Long2IntOpenHashMap(wordHashes.length, 0.25f);
+    byte[] levels = new byte[wordHashes.length];
+    for (int position = 0; position < wordHashes.length; position++) {
+      frequencies.addTo(wordHashes[position], 1);
+      levels[position] = levelsByTermHash.get(wordHashes[position]);
     }
-    LongSet pairHashes = new LongOpenHashSet();
+    LongSet repeatablePairs = new LongOpenHashSet(wordHashes.length);
     long sum = 0;
     for (int position = 1; position < wordHashes.length; position++) {
+      if (!PairTerms.arePaired(levels[position - 1], levels[position])
+          || getFieldHash(terms, position - 1) != getFieldHash(terms, position)) {
+        continue;
+      }
       long first = wordHashes[position - 1];
       long second = wordHashes[position];
       long pairHash = combineHashes(first, second);
-      if (getFieldHash(terms, position - 1) == getFieldHash(terms, position)
-          && PairTerms.arePaired(levelsByTermHash.get(first), levelsByTermHash.get(second))
-          && pairHashes.add(pairHash)) {
-        int frequency = Math.min(frequencies.get(first), frequencies.get(second));
+      int frequency = Math.min(frequencies.get(first), frequencies.get(second));
+      if (frequency == 1 || repeatablePairs.add(pairHash)) {
         sum += computePostingHash(pairHash, Math.min(MAX_FREQUENCY, frequency));
       }
     }
