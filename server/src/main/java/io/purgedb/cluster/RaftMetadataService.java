@@ -1,5 +1,6 @@
 package io.purgedb.cluster;
 
+import io.purgedb.cluster.raft.RaftLog;
 import io.purgedb.cluster.LeaderProtocol.KnownState;
 import io.purgedb.cluster.LeaderProtocol.ProposalRequest;
 import io.purgedb.cluster.LeaderProtocol.Reply;
@@ -69,6 +70,9 @@ public final class RaftMetadataService implements MetadataService {
   private final CompletableFuture<Void> firstPolls = new CompletableFuture<>();
   private volatile Group group;
   private long cleanedEpoch;
+
+  /** The feature level to which the Raft log led while the cache of a new node was empty, or 0. */
+  private volatile int firstLoggedLevel;
 
   /**
    * Loads the cache from {@code directory} and starts the service. Blocks for the disk, never for
@@ -171,7 +175,7 @@ public final class RaftMetadataService implements MetadataService {
 
   /** Returns whether the cluster has {@code level}, before this node stores that. Thread-safe. */
   public boolean hasReceivedLevel(int level) {
-    return cache.hasReceivedLevel(level);
+    return cache.hasReceivedLevel(level) || firstLoggedLevel >= level;
   }
 
   public FeatureLevelService getFeatureLevels() {
@@ -376,6 +380,13 @@ public final class RaftMetadataService implements MetadataService {
                           .map(MetadataLossGuard.Loss::formatReason))
               .<Decision>map(Wait::new)
               .orElseGet(() -> lossGuard.selectLog(evidence, logs, emptyVoterIds, lostVoterIds));
+    }
+
+    @Override
+    public void inspectLog(RaftLog log) {
+      if (getCurrent().version() == 0) {
+        firstLoggedLevel = MetadataStateMachine.replayLog(getCurrent(), log).getFeatureLevel();
+      }
     }
 
     @Override

@@ -29,6 +29,9 @@ public interface RaftMembership {
   /** Asks the leader, and all members except {@code lostNodeIds}. Never fails. */
   CompletableFuture<CommitEvidence> collectEvidence(Set<Integer> lostNodeIds);
 
+  /** Receives each state of the log before it is stored. Its end may never commit. */
+  void inspectLog(RaftLog log);
+
   /** Replaces the stopped voter of {@code epoch}, whose data directory is superseded. */
   void restartVoter(long epoch);
 

@@ -165,6 +165,7 @@ public final class VoterHost {
         directory,
         getFileName(),
         voterIds,
+        image -> membership.inspectLog(image.getLog()),
         () -> machineToken.recordEpoch(storeEpoch));
   }
 

@@ -1,5 +1,6 @@
 package io.purgedb.cluster.raft;
 
+import java.util.function.Consumer;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -88,6 +89,7 @@ final class VoterStore implements RaftStore {
 
   private final StateFile<Stored> file;
   private final Marker marker;
+  private final Consumer<RaftImage> onNewState;
   private final Runnable onDurableState;
   private final boolean wasProvenAtOpen;
   private Stored stored;
@@ -95,6 +97,7 @@ final class VoterStore implements RaftStore {
   /**
    * Reads the state, or starts from an empty log with {@code voterIds} as the voters. Blocks.
    *
+   * @param onNewState runs before the write of a state starts
    * @param onDurableState runs before a durable state can be revealed
    */
   VoterStore(
@@ -103,8 +106,10 @@ final class VoterStore implements RaftStore {
       Path directory,
       String fileName,
       List<Integer> voterIds,
+      Consumer<RaftImage> onNewState,
       Runnable onDurableState)
       throws IOException {
+    this.onNewState = onNewState;
     this.onDurableState = onDurableState;
 
     file = new StateFile<>(loop, fileSystem, directory, fileName, CODEC, new AppendedEntries());
@@ -245,6 +250,7 @@ final class VoterStore implements RaftStore {
 
   private void writeImage(Stored next) {
     stored = next;
+    onNewState.accept(next.image());
     file.write(next);
     file.runWhenDurable(() -> updateMarker(next));
   }

@@ -13,7 +13,7 @@ public final class VoterLogs {
   public static RaftLog readLog(EventLoop loop, FileSystem disk, Path directory, long epoch)
       throws IOException {
     String fileName = epoch == 0 ? "raft" : "raft-" + epoch;
-    return new VoterStore(loop, disk, directory, fileName, List.of(0), () -> {})
+    return new VoterStore(loop, disk, directory, fileName, List.of(0), _ -> {}, () -> {})
         .getImage()
         .getLog();
   }
