@@ -194,7 +194,7 @@ final class DevDirectory {
         new Listen(host, NodeConfigFile.DEFAULT_HTTP_PORT),
         new Admin("admin", PasswordHash.create(adminPassword).format()),
         new Cluster(
-            generateSecret(SECRET_BYTES), workerCount, new Listen(host, clusterPort), members),
+            generateSecret(SECRET_BYTES), "", workerCount, new Listen(host, clusterPort), members),
         SecurityConfig.DEFAULT,
         new EncryptionConfig("../" + KEY_FILE, List.of()),
         PeerClusterConfig.DEFAULT,
@@ -217,6 +217,7 @@ final class DevDirectory {
         config.admin(),
         new Cluster(
             cluster.secret(),
+cluster.alternateSecret(),
             cluster.workerCount(),
             new Listen(cluster.listen().host(), clusterPort + nodeId),
             members),

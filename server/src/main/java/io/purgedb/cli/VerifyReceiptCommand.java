@@ -1,5 +1,6 @@
 package io.purgedb.cli;
 
+import tools.jackson.databind.JsonNode;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.proof.ReceiptSigner;
 import io.purgedb.erasure.IdPadding;
@@ -83,12 +84,13 @@ final class VerifyReceiptCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    String publicKey = readObjects(publicKeyFile).getFirst().path("public_key").asString("");
-    if (publicKey.isEmpty()) {
+    ObjectNode keys = readObjects(publicKeyFile).getFirst();
+    if (keys.path("public_key").asString("").isEmpty()) {
       throw new ConfigException(publicKeyFile + " has no public_key; save GET /_receipt_key");
     }
     List<ObjectNode> receipts = readObjects(receiptFile);
-    receipts.forEach(receipt -> checkReceipt(receipt, publicKey));
+    receipts.forEach(receipt -> checkSignature(receipt, keys));
+    receipts.forEach(this::checkReceipt);
     if (partitionName != null || selectorFile != null) {
       receipts.forEach(this::checkPartition);
     }
@@ -109,13 +111,28 @@ final class VerifyReceiptCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void checkReceipt(ObjectNode receipt, String publicKey) {
+  private void checkSignature(ObjectNode receipt, ObjectNode keys) {
     if (!receipt.has(ReceiptSigner.SIGNATURE_MEMBER)) {
       throw new ConfigException(receiptFile + " has no signature; save GET /{db}/_erasures/{id}");
     }
-    if (!ReceiptSigner.isAuthentic(receipt, publicKey)) {
-      throw createError(receipt, "was altered, or was not signed with the key in " + publicKeyFile);
+    if (ReceiptSigner.isAuthentic(receipt, keys.path("public_key").asString(""))) {
+      return;
     }
+    // A receipt from before feature level 7 may lack a key id.
+    for (JsonNode key : keys.path("former_keys")) {
+      if (ReceiptSigner.isAuthentic(receipt, key.path("public_key").asString(""))) {
+        System.out.printf(
+            "Receipt %s has the signature of the key %s, which was retired at %s.%n",
+            receipt.path("id").asString(""),
+            key.path("key_id").asString(""),
+            key.path("retired_at").asString(""));
+        return;
+      }
+    }
+    throw createError(receipt, "was altered, or was not signed with the key in " + publicKeyFile);
+  }
+
+  private void checkReceipt(ObjectNode receipt) {
     if (!receipt.path("state").asString("").equals("erased")) {
       throw createError(receipt, "is authentic, but its state is " + receipt.path("state"));
     }

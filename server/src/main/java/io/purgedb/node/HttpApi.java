@@ -1,5 +1,8 @@
 package io.purgedb.node;
 
+import io.purgedb.http.erasure.ReceiptKeyRoutes;
+import io.purgedb.coordinator.proof.ReceiptKeys;
+import java.security.SecureRandom;
 import io.netty.handler.ssl.SslContext;
 import io.purgedb.accesslog.AccessLogSearch;
 import io.purgedb.accesslog.AccessLogWriter;
@@ -120,9 +123,13 @@ final class HttpApi {
     FanOut fanOut = new FanOut(workers.stream().map(Worker::getQueryWorker).toList());
     new DeviceRoutes(devices, queries, new RuleMatchReader(fanOut), pipeline.getDocuments())
         .addTo(routes);
+    ReceiptKeys receiptKeys =
+        ReceiptKeys.start(
+            metadata, config.cluster().secret(), new SecureRandom(), InstantSource.system());
+    new ReceiptKeyRoutes(receiptKeys).addTo(routes);
     new ErasureRoutes(
             erasures,
-            new ReceiptExporter(devices, config.cluster().secret(), loops.getFirst()),
+            new ReceiptExporter(devices, receiptKeys, loops.getFirst()),
             new RepeatedWriteDetector(fanOut, loops.getFirst()))
         .addTo(routes);
     new LegalHoldRoutes(new LegalHoldService(loops.getFirst(), metadata, erasures)).addTo(routes);
@@ -202,7 +209,7 @@ final class HttpApi {
             : null,
         new UserDirectory(metadata, documents, BootClock::getNanos),
         new SessionCookies(
-            config.cluster().secret(),
+            config.cluster().listSecrets(),
             security.httpTls().hasFiles(),
             !security.corsOrigins().isEmpty(),
             InstantSource.system()),

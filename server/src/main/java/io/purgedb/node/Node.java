@@ -152,7 +152,7 @@ public final class Node implements AutoCloseable {
     TcpTransport transport =
         new TcpTransport(
             config.nodeId(),
-            config.cluster().secret(),
+            config.cluster().listSecrets(),
             tls.findClusterContexts(),
             workerLoops,
             metadataLoop,
@@ -259,12 +259,20 @@ public final class Node implements AutoCloseable {
 
   private Path lockMarkerDirectory() throws IOException {
     Path markerDirectory = config.computeMarkerDirectory();
-    SharedMemoryMarker.createNodeDirectory(markerDirectory);
+    // After an exchange of the two secrets, the markers still have the name of the other one.
+    Path formerDirectory =
+        SharedMemoryMarker.getNodeDirectory(config.cluster().listSecrets().getLast(), config.nodeId());
+    boolean isRenamed = !Files.exists(markerDirectory) && Files.exists(formerDirectory);
+    Path lockedDirectory = isRenamed ? formerDirectory : markerDirectory;
+    SharedMemoryMarker.createNodeDirectory(lockedDirectory);
     startedParts.push(
         DataDirectory.lockDirectory(
-            markerDirectory,
+            lockedDirectory,
             "another process on this machine has node_id %d and the same cluster.secret"
                 .formatted(config.nodeId())));
+    if (isRenamed) {
+      Files.move(formerDirectory, markerDirectory, StandardCopyOption.ATOMIC_MOVE);
+    }
     return markerDirectory;
   }
 

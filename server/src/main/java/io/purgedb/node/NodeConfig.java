@@ -119,19 +119,17 @@ public record NodeConfig(
     }
   }
 
-  /** The members, and how this node communicates with them. */
-  public record Cluster(String secret, int workerCount, Listen listen, List<Member> nodes) {
+  /**
+   * The members, and how this node communicates with them.
+   *
+   * @param alternateSecret is accepted from peers and in session cookies; empty outside a rotation
+   */
+  public record Cluster(
+      String secret, String alternateSecret, int workerCount, Listen listen, List<Member> nodes) {
     public Cluster {
-      if (PLACEHOLDER_SECRET.matcher(secret.strip()).matches()) {
-        throw new ConfigException(
-            "secret is a placeholder, expected the output of 'openssl rand -hex 32'");
-      }
-      if (secret.length() < MIN_SECRET_LENGTH) {
-        throw new ConfigException(
-            "secret has "
-                + secret.length()
-                + " characters, expected at least "
-                + MIN_SECRET_LENGTH);
+      checkSecret("secret", secret);
+      if (!alternateSecret.isEmpty()) {
+        checkSecret("alternate_secret", alternateSecret);
       }
       checkRange("worker_count", workerCount, 1, MAX_WORKER_COUNT);
       if (nodes.size() != 1 && nodes.size() < COPY_COUNT) {
@@ -148,6 +146,23 @@ public record NodeConfig(
         }
       }
       nodes = List.copyOf(nodes);
+    }
+
+    /** Returns {@code secret}, and then {@code alternateSecret} if it is set. */
+    public List<String> listSecrets() {
+      return alternateSecret.isEmpty() ? List.of(secret) : List.of(secret, alternateSecret);
+    }
+
+    private static void checkSecret(String name, String value) {
+      if (PLACEHOLDER_SECRET.matcher(value.strip()).matches()) {
+        throw new ConfigException(
+            name + " is a placeholder, expected the output of 'openssl rand -hex 32'");
+      }
+      if (value.length() < MIN_SECRET_LENGTH) {
+        throw new ConfigException(
+            "%s has %d characters, expected at least %d"
+                .formatted(name, value.length(), MIN_SECRET_LENGTH));
+      }
     }
 
     @Override

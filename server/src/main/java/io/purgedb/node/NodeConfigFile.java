@@ -37,6 +37,7 @@ public final class NodeConfigFile {
   /** The component of {@link NodeConfig} whose settings are at the top level of the file. */
   private static final String TUNING = "tuning";
 
+  private static final String ALTERNATE_SECRET = "alternate_secret";
   private static final String SECURITY = "security";
   private static final String ENCRYPTION = "encryption";
   private static final String PEER_CLUSTER = "peer_cluster";
@@ -92,6 +93,8 @@ public final class NodeConfigFile {
     addDefaults(root);
     try {
       readSecretFile(file, root.path("cluster"), "secret");
+      readSecretFile(file, root.path("cluster"), ALTERNATE_SECRET);
+      addMissing(root.path("cluster"), Map.of(ALTERNATE_SECRET, ""));
       readSecretFile(file, root.path("admin"), "password_hash");
       for (JsonNode admin : root.at("/security/admins")) {
         readSecretFile(file, admin, "password_hash");
@@ -114,6 +117,9 @@ public final class NodeConfigFile {
     root.remove(TUNING);
     if (config.witnessDirectory().isEmpty()) {
       root.remove(WITNESS_DIRECTORY);
+    }
+    if (config.cluster().alternateSecret().isEmpty()) {
+      root.withObjectProperty("cluster").remove(ALTERNATE_SECRET);
     }
     if (config.security().equals(SecurityConfig.DEFAULT)) {
       root.remove(SECURITY);

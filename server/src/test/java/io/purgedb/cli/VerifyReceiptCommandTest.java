@@ -27,7 +27,7 @@ final class VerifyReceiptCommandTest {
 
   @BeforeEach
   void signReceipt() throws Exception {
-    signer = new ReceiptSigner("cluster secret");
+    signer = new ReceiptSigner(ReceiptSigner.derivePrivateKey("cluster secret"));
     command.publicKeyFile =
         writeFile("key", "{\"public_key\":\"" + signer.formatPublicKey() + "\"}");
     DigestKey key = DigestKey.deriveForOrder(new byte[16], "order");
@@ -44,6 +44,19 @@ final class VerifyReceiptCommandTest {
                 "selector_digest",
                 key.digestSelector(Selector.parseExact("{\"a\":1,\"b\":2}".getBytes(UTF_8))))
             .put("digest_key", key.formatHex()));
+  }
+
+  @Test
+  void acceptsAFormerKeyOnlyWhileItIsListed() throws IOException {
+    String keys = "{\"public_key\":\"%s\",\"former_keys\":[%s]}";
+    String currentKey = new ReceiptSigner(new byte[32]).formatPublicKey();
+    String formerKey = Files.readString(command.publicKeyFile);
+    command.receiptFile = writeFile("receipt", receipt.toString());
+
+    command.publicKeyFile = writeFile("key", keys.formatted(currentKey, formerKey));
+    assertThat(command.call()).isZero();
+    command.publicKeyFile = writeFile("key", keys.formatted(currentKey, ""));
+    assertThatThrownBy(command::call).hasMessageContaining("was not signed with the key");
   }
 
   @Test

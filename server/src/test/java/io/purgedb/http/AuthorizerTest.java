@@ -72,7 +72,7 @@ final class AuthorizerTest {
           List.of(admin),
           null,
           new UserDirectory(staleMetadata, documents, System::nanoTime),
-          new SessionCookies("secret", false, false, () -> time),
+          new SessionCookies(List.of("secret"), false, false, () -> time),
           new HashQueue());
   private final Authorizer authorizer =
       new Authorizer(createRoutes(), authenticator, staleMetadata, Set.of());

@@ -49,7 +49,7 @@ public final class TestServer implements AutoCloseable {
             List.of(Account.createServerAdmin("admin", PasswordHash.create("secret", 1))),
             null,
             new UserDirectory(metadata, new InMemoryDocumentService(), System::nanoTime),
-            new SessionCookies("secret", false, false, InstantSource.system()),
+            new SessionCookies(List.of("secret"), false, false, InstantSource.system()),
             new HashQueue());
     server =
         HttpServer.start(

@@ -57,6 +57,7 @@ final class LocalCluster implements AutoCloseable {
   private final int nodeCount;
   private final String secret = UUID.randomUUID().toString();
   private final List<DatagramSocket> portReservations = new ArrayList<>();
+  private final List<Path> markerDirectories = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
   private final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
   private Worker.Config workerConfig = Tuning.DEFAULT.worker();
@@ -179,6 +180,7 @@ final class LocalCluster implements AutoCloseable {
             file.encryption(),
             file.peerCluster(),
             tuning);
+    markerDirectories.add(config.computeMarkerDirectory());
     nodes.add(Node.start(config, configFile.getParent(), haltCauses::add, () -> false));
   }
 
@@ -257,8 +259,7 @@ final class LocalCluster implements AutoCloseable {
     client.shutdownNow();
     nodes.forEach(Node::close);
     portReservations.forEach(DatagramSocket::close);
-    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-      Path markerDirectory = SharedMemoryMarker.getNodeDirectory(secret, nodeId);
+    for (Path markerDirectory : markerDirectories) {
       if (Files.exists(markerDirectory)) {
         try (Stream<Path> paths = Files.walk(markerDirectory)) {
           for (Path path : paths.toList().reversed()) {

@@ -289,6 +289,6 @@ final class TlsTest {
 
   private TcpTransport createTransport(int nodeId, EpollEventLoop loop) throws Exception {
     return new TcpTransport(
-        nodeId, "secret", loadContexts(nodeId).cluster(), List.of(loop), loop, loop, loop);
+        nodeId, List.of("secret"), loadContexts(nodeId).cluster(), List.of(loop), loop, loop, loop);
   }
 }

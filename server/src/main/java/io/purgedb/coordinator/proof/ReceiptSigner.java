@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.proof;
 
+import org.bouncycastle.crypto.digests.SHA256Digest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
@@ -23,6 +24,8 @@ public final class ReceiptSigner {
   public static final String SIGNATURE_MEMBER = "signature";
   public static final String DIGEST_KEY_MEMBER = "digest_key";
 
+  private static final int KEY_ID_BYTES = 8;
+
   /** The X.509 SubjectPublicKeyInfo of an Ed25519 key is this header and the key; see RFC 8410. */
   private static final byte[] PUBLIC_KEY_HEADER =
       HexFormat.of().parseHex("302a300506032b6570032100");
@@ -32,17 +35,30 @@ public final class ReceiptSigner {
 
   private final String publicKey;
 
-  public ReceiptSigner(String clusterSecret) {
-    privateKey =
-        new Ed25519PrivateKeyParameters(
-            Hkdf.deriveKey(
-                clusterSecret.getBytes(UTF_8),
-                "receipt-signing".getBytes(UTF_8),
-                Ed25519PrivateKeyParameters.KEY_SIZE));
+  public ReceiptSigner(byte[] privateKeyBytes) {
+    privateKey = new Ed25519PrivateKeyParameters(privateKeyBytes);
     publicKey =
         Base64.getEncoder()
             .encodeToString(
                 Arrays.concatenate(PUBLIC_KEY_HEADER, privateKey.generatePublicKey().getEncoded()));
+  }
+
+  /** Returns the key of a cluster below feature level 7. */
+  public static byte[] derivePrivateKey(String clusterSecret) {
+    return Hkdf.deriveKey(
+        clusterSecret.getBytes(UTF_8),
+        "receipt-signing".getBytes(UTF_8),
+        Ed25519PrivateKeyParameters.KEY_SIZE);
+  }
+
+  /** Returns the start of the SHA-256 of a result of {@link #formatPublicKey}, once decoded. */
+  public static String computeKeyId(String publicKey) {
+    byte[] encodedKey = Base64.getDecoder().decode(publicKey);
+    SHA256Digest digest = new SHA256Digest();
+    digest.update(encodedKey, 0, encodedKey.length);
+    byte[] hash = new byte[digest.getDigestSize()];
+    digest.doFinal(hash, 0);
+    return HexFormat.of().formatHex(hash, 0, KEY_ID_BYTES);
   }
 
   /** Returns the X.509 SubjectPublicKeyInfo in Base64. */
@@ -50,9 +66,9 @@ public final class ReceiptSigner {
     return publicKey;
   }
 
-  /** Adds the signature to {@code receipt}. */
+  /** Adds the id of the key and the signature to {@code receipt}. */
   public ObjectNode signReceipt(ObjectNode receipt) {
-    byte[] message = serializeSignedMembers(receipt);
+    byte[] message = serializeSignedMembers(receipt.put("key_id", computeKeyId(publicKey)));
     Ed25519Signer signer = new Ed25519Signer();
     signer.init(true, privateKey);
     signer.update(message, 0, message.length);

@@ -1,5 +1,6 @@
 package io.purgedb.http.auth;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.cookie.CookieHeaderNames.SameSite;
@@ -48,20 +49,27 @@ public final class SessionCookies {
   /** A cookie whose signature has not been verified. */
   record Token(long expiryEpochSecond, long sessionId, byte[] signature, String name) {}
 
-  private final Mac prototypeMac;
+  /** The first one signs. The others only verify, during a rotation of the secret. */
+  private final List<Mac> prototypeMacs;
+
   private final boolean usesTls;
   private final boolean allowsOtherSites;
   private final InstantSource clock;
 
   public SessionCookies(
-      String clusterSecret, boolean usesTls, boolean allowsOtherSites, InstantSource clock) {
+      List<String> clusterSecrets, boolean usesTls, boolean allowsOtherSites, InstantSource clock) {
     this.usesTls = usesTls;
     this.allowsOtherSites = allowsOtherSites;
     this.clock = clock;
+    prototypeMacs = clusterSecrets.stream().map(SessionCookies::createMac).toList();
+  }
+
+  private static Mac createMac(String clusterSecret) {
     try {
-      prototypeMac = Mac.getInstance(ALGORITHM);
+      Mac mac = Mac.getInstance(ALGORITHM);
       // The prefix separates these signatures from the proofs of the transport's handshake.
-      prototypeMac.init(new SecretKeySpec(("session:" + clusterSecret).getBytes(UTF_8), ALGORITHM));
+      mac.init(new SecretKeySpec(("session:" + clusterSecret).getBytes(UTF_8), ALGORITHM));
+      return mac;
     } catch (GeneralSecurityException exception) {
       throw new IllegalStateException("the JDK lacks " + ALGORITHM, exception);
     }
@@ -93,9 +101,10 @@ public final class SessionCookies {
     long expiryEpochSecond = computeExpiry().getEpochSecond();
     byte[] name = account.name().getBytes(UTF_8);
     ByteBuffer value = ByteBuffer.allocate(PREFIX_BYTES + name.length);
-    byte[] signature = computeSignature(expiryEpochSecond, sessionId, account);
+    Mac mac = prototypeMacs.getFirst();
+    byte[] signature = computeSignature(mac, expiryEpochSecond, sessionId, account);
     if (account.isServerAdmin()) {
-      signature = withAdminTag(signature, sessionId, account.name());
+      signature = withAdminTag(mac, signature, sessionId, account.name());
     }
     value.putLong(expiryEpochSecond).putLong(sessionId).put(signature).put(name);
     return formatHeader(
@@ -130,34 +139,41 @@ public final class SessionCookies {
 
   /** Returns the caller that {@code token} proves, given the current state of its account. */
   Caller verifyToken(Token token, Account account) {
-    long expiryEpochSecond = token.expiryEpochSecond();
-    byte[] signature = computeSignature(expiryEpochSecond, token.sessionId(), account);
-    if (!MessageDigest.isEqual(token.signature(), signature)
-        && !(account.isServerAdmin()
-            && MessageDigest.isEqual(
-                token.signature(), withAdminTag(signature, token.sessionId(), account.name())))) {
-      return Caller.ANONYMOUS;
+    for (int index = 0; index < prototypeMacs.size(); index++) {
+      if (hasSignature(prototypeMacs.get(index), token, account)) {
+        long ageSeconds =
+            clock.instant().getEpochSecond() - token.expiryEpochSecond() + LIFETIME.toSeconds();
+        return new Caller(
+            account,
+            token.sessionId(),
+            index > 0 || ageSeconds >= RENEWAL_AGE.toSeconds()
+                ? formatSessionHeader(account, token.sessionId())
+                : null);
+      }
     }
-    long ageSeconds = clock.instant().getEpochSecond() - expiryEpochSecond + LIFETIME.toSeconds();
-    return new Caller(
-        account,
-        token.sessionId(),
-        ageSeconds >= RENEWAL_AGE.toSeconds()
-            ? formatSessionHeader(account, token.sessionId())
-            : null);
+    return Caller.ANONYMOUS;
+  }
+
+  private static boolean hasSignature(Mac mac, Token token, Account account) {
+    byte[] signature = computeSignature(mac, token.expiryEpochSecond(), token.sessionId(), account);
+    return MessageDigest.isEqual(token.signature(), signature)
+        || (account.isServerAdmin()
+            && MessageDigest.isEqual(
+                token.signature(), withAdminTag(mac, signature, token.sessionId(), account.name())));
   }
 
   /**
    * Returns whether any node of this cluster has issued {@code token} to a server administrator.
    */
   boolean hasAdminTag(Token token) {
-    return MessageDigest.isEqual(
-        token.signature(), withAdminTag(token.signature(), token.sessionId(), token.name()));
+    return prototypeMacs.stream()
+        .map(mac -> withAdminTag(mac, token.signature(), token.sessionId(), token.name()))
+        .anyMatch(expected -> MessageDigest.isEqual(token.signature(), expected));
   }
 
-  private byte[] withAdminTag(byte[] signature, long sessionId, String name) {
+  private static byte[] withAdminTag(Mac mac, byte[] signature, long sessionId, String name) {
     byte[] result = signature.clone();
-    byte[] tag = computeMac("admin:" + sessionId + ":" + name);
+    byte[] tag = computeMac(mac, "admin:" + sessionId + ":" + name);
     System.arraycopy(tag, 0, result, SIGNATURE_BYTES - TAG_BYTES, TAG_BYTES);
     return result;
   }
@@ -180,7 +196,7 @@ public final class SessionCookies {
     return new Token(expiryEpochSecond, sessionId, signature, name);
   }
 
-  private byte[] computeSignature(long expiryEpochSecond, long sessionId, Account account) {
+  private static byte[] computeSignature(Mac mac, long expiryEpochSecond, long sessionId, Account account) {
     String message =
         expiryEpochSecond
             + ":"
@@ -193,10 +209,10 @@ public final class SessionCookies {
             + account.name()
             + ":"
             + Objects.requireNonNull(account.passwordHash()).derivedKey();
-    return computeMac(message);
+    return computeMac(mac, message);
   }
 
-  private byte[] computeMac(String message) {
+  private static byte[] computeMac(Mac prototypeMac, String message) {
     try {
       return ((Mac) prototypeMac.clone()).doFinal(message.getBytes(UTF_8));
     } catch (CloneNotSupportedException exception) {

@@ -59,18 +59,6 @@ public final class ErasureRoutes {
   public void addTo(RouteTable routes) {
     addOrderRoutes(routes, "/{db}", Access.DATABASE_ADMIN);
     addOrderRoutes(routes, PartitionPaths.PREFIX, Access.ERASER);
-    routes.add(
-        HttpMethod.GET,
-        "/_receipt_key",
-        Access.USER,
-        _ ->
-            CompletableFuture.completedFuture(
-                createResponse(
-                    Map.of(
-                        "algorithm",
-                        ReceiptSigner.ALGORITHM,
-                        "public_key",
-                        exporter.formatPublicKey()))));
   }
 
   private void addOrderRoutes(RouteTable routes, String prefix, Access access) {

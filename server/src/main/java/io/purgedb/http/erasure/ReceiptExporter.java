@@ -1,5 +1,6 @@
 package io.purgedb.http.erasure;
 
+import io.purgedb.coordinator.proof.ReceiptKeys;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.admin.AdminJson;
@@ -16,21 +17,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Signs a receipt when it is read, so no key and no signature is stored. Thread-safe. */
+/** Signs a receipt when it is read, so no signature is stored. Thread-safe. */
 public final class ReceiptExporter {
   private final DeviceRegistry devices;
   private final EventLoop loop;
-  private final ReceiptSigner signer;
+  private final ReceiptKeys keys;
 
   /** Signatures are computed on the background threads of {@code loop}. */
-  public ReceiptExporter(DeviceRegistry devices, String clusterSecret, EventLoop loop) {
+  public ReceiptExporter(DeviceRegistry devices, ReceiptKeys keys, EventLoop loop) {
     this.devices = devices;
     this.loop = loop;
-    signer = new ReceiptSigner(clusterSecret);
-  }
-
-  String formatPublicKey() {
-    return signer.formatPublicKey();
+    this.keys = keys;
   }
 
   CompletableFuture<ObjectNode> exportReceipt(DatabaseInfo database, Receipt receipt) {
@@ -45,7 +42,8 @@ public final class ReceiptExporter {
       json.set("repositories", AdminJson.MAPPER.valueToTree(repositories));
     }
     return addDeviceCount(json, database, receipt)
-        .thenComposeAsync(_ -> loop.offload(() -> signer.signReceipt(json)), loop);
+        .thenCompose(_ -> keys.readKeys())
+.thenComposeAsync(current -> loop.offload(() -> current.signer().signReceipt(json)), loop);
   }
 
   /** The count is null while it cannot be read, because the receipt needs fewer shards. */

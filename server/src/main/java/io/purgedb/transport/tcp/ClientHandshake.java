@@ -26,7 +26,7 @@ final class ClientHandshake extends Handshake {
   private final @Nullable MutualTls tls;
 
   private ClientHandshake(Lane lane, Peer peer, int peerNodeId, InetSocketAddress address) {
-    super(lane.transport.getSecret(), true);
+    super(lane.transport.getSecrets(), true);
     this.peer = peer;
     this.peerNodeId = peerNodeId;
     this.address = address;

@@ -19,21 +19,21 @@ import org.jspecify.annotations.Nullable;
  * Mutual challenge-response authentication by the cluster secret. The messages are, in order: the
  * client's {@link HandshakeMessage}, the server's handshake message, the client's proof, the
  * server's proof. The client proves first, so an unauthenticated client obtains nothing derived
- * from the secret.
+ * from the secret. A client proves its first secret. A server accepts any of its secrets, and proves
+ * the same one.
  */
 abstract class Handshake extends ByteToMessageDecoder {
   private static final long TIMEOUT_MILLIS = 4000;
 
-  private final String secret;
+  private final List<String> secrets;
   private final boolean isClient;
-  private byte @Nullable [] localProof;
-  private byte @Nullable [] expectedProof;
+  private @Nullable HandshakeMessage localMessage;
   private @Nullable HandshakeMessage remoteMessage;
   private @Nullable Future<?> timeout;
   private boolean isFinished;
 
-  Handshake(String secret, boolean isClient) {
-    this.secret = secret;
+  Handshake(List<String> secrets, boolean isClient) {
+    this.secrets = isClient ? secrets.subList(0, 1) : secrets;
     this.isClient = isClient;
   }
 
@@ -67,15 +67,13 @@ abstract class Handshake extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unusedOutput) {
     if (isFinished) {
       input.skipBytes(input.readableBytes());
-    } else if (remoteMessage == null || localProof == null) {
+    } else if (remoteMessage == null || localMessage == null) {
       if (input.readableBytes() >= HandshakeMessage.SIZE_BYTES) {
         readMessage(context.channel(), input);
       }
     } else if (input.readableBytes() >= HandshakeMessage.PROOF_BYTES) {
       byte[] proof = ByteBufUtil.getBytes(input.readSlice(HandshakeMessage.PROOF_BYTES));
-      if (!MessageDigest.isEqual(proof, expectedProof)) {
-        throw new DecoderException("the peer has a different cluster.secret");
-      }
+      byte[] localProof = answerProof(proof, localMessage, remoteMessage);
       isFinished = true;
       handleSuccess(context.channel(), remoteMessage, localProof);
       context.pipeline().remove(this);
@@ -107,11 +105,21 @@ abstract class Handshake extends ByteToMessageDecoder {
     HandshakeMessage local = handleMessage(socket, remote);
     local.checkCompatibility(remote);
     remoteMessage = remote;
-    localProof = local.computeProof(secret, isClient, remote);
-    expectedProof = remote.computeProof(secret, !isClient, local);
+    localMessage = local;
     if (isClient) {
-      socket.writeAndFlush(Unpooled.wrappedBuffer(localProof));
+      socket.writeAndFlush(
+          Unpooled.wrappedBuffer(local.computeProof(secrets.getFirst(), isClient, remote)));
     }
+  }
+
+  /** Returns this side's proof of the secret that {@code remoteProof} proves. */
+  private byte[] answerProof(byte[] remoteProof, HandshakeMessage local, HandshakeMessage remote) {
+    for (String secret : secrets) {
+      if (MessageDigest.isEqual(remoteProof, remote.computeProof(secret, !isClient, local))) {
+        return local.computeProof(secret, isClient, remote);
+      }
+    }
+    throw new DecoderException("the peer has a different cluster.secret");
   }
 
   private String describeEarlyClose() {

@@ -26,7 +26,7 @@ final class ServerHandshake extends Handshake {
   private final TcpTransport transport;
 
   ServerHandshake(TcpTransport transport) {
-    super(transport.getSecret(), false);
+    super(transport.getSecrets(), false);
     this.transport = transport;
   }
 

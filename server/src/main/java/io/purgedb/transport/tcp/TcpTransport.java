@@ -39,7 +39,7 @@ public final class TcpTransport {
   static final int MAX_UNSHARED_NODE_COUNT = 4;
 
   private final int nodeId;
-  private final String secret;
+  private final List<String> secrets;
   private final ClusterFence clusterFence = new ClusterFence();
   private final @Nullable MutualTls tls;
   private final EpollEventLoop metadataLoop;
@@ -55,14 +55,14 @@ public final class TcpTransport {
 
   public TcpTransport(
       int nodeId,
-      String secret,
+      List<String> secrets,
       @Nullable MutualTls tls,
       List<EpollEventLoop> workerLoops,
       EpollEventLoop metadataLoop,
       EpollEventLoop requestLoop,
       EpollEventLoop backgroundLoop) {
     this.nodeId = nodeId;
-    this.secret = secret;
+    this.secrets = secrets;
     this.tls = tls;
     this.metadataLoop = metadataLoop;
     for (EpollEventLoop loop : workerLoops) {
@@ -156,8 +156,9 @@ public final class TcpTransport {
     return nodeId;
   }
 
-  String getSecret() {
-    return secret;
+  /** Returns the secret that this node proves, and then those that it only accepts. */
+  List<String> getSecrets() {
+    return secrets;
   }
 
   @Nullable MutualTls findTls() {

@@ -807,7 +807,7 @@ final class AuthenticatorTest {
   }
 
   private SessionCookies createCookies(String secret) {
-    return new SessionCookies(secret, false, false, () -> Instant.EPOCH.plus(time));
+    return new SessionCookies(List.of(secret), false, false, () -> Instant.EPOCH.plus(time));
   }
 
   private Revision saveUser(String name, Revision parent, String password, String roles) {

@@ -81,7 +81,7 @@ final class SessionEndTest {
   @Test
   void cookieOfAnotherClusterEndsNoSession() {
     String cookie =
-        new SessionCookies("other", false, false, () -> time)
+        new SessionCookies(List.of("other"), false, false, () -> time)
             .formatLoginHeader(
                 Account.createServerAdmin("admin", PasswordHash.create("password", 1)));
     long version = metadata.getCurrent().version();
@@ -144,7 +144,7 @@ final class SessionEndTest {
         null,
         new UserDirectory(
             metadata, documents, () -> Duration.between(Instant.EPOCH, time).toNanos()),
-        new SessionCookies("secret", false, false, () -> time),
+        new SessionCookies(List.of("secret"), false, false, () -> time),
         new HashQueue(Runnable::run));
   }
 

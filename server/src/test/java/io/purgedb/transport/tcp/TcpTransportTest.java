@@ -70,7 +70,7 @@ class TcpTransportTest {
       transport =
           new TcpTransport(
               nodeId,
-              secret,
+              List.of(secret),
               null,
               loops.subList(0, workerCount),
               loops.get(workerCount),
