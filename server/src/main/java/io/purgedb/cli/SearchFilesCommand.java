@@ -1,5 +1,11 @@
 package io.purgedb.cli;
 
+import tools.jackson.databind.json.JsonMapper;
+import io.purgedb.erasure.IdPadding;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.nio.charset.CharacterCodingException;
+import java.nio.ByteBuffer;
 import io.purgedb.runtime.encryption.LogKeyFile;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -37,6 +43,10 @@ final class SearchFilesCommand implements Callable<Integer> {
 
   /** Exceeds a compressed record, and bounds the size of a text. */
   private static final int OVERLAP_BYTES = 64 << 10;
+
+  /** Adjacent sequences are decoded together, because two can form one code point. */
+  private static final Pattern ESCAPE_RUN =
+      Pattern.compile("(?:\\\\(?:u\\p{XDigit}{4}|[\"\\\\/bfnrt]))++");
 
   @Option(
       names = "--config",
@@ -100,10 +110,8 @@ final class SearchFilesCommand implements Callable<Integer> {
   /** Returns the control and then each line, with one character for each byte. */
   private List<String> readPatterns() throws IOException {
     List<String> texts = new ArrayList<>(List.of(controlText));
-    new String(System.in.readAllBytes(), UTF_8)
-        .replaceFirst("^\\uFEFF", "")
-        .lines()
-        .forEach(texts::add);
+    // A text without its padding also matches wherever the padded one does.
+    readInput().lines().map(IdPadding::stripPadding).forEach(texts::add);
     if (controlText.isEmpty() || texts.stream().skip(1).allMatch(String::isEmpty)) {
       throw new ConfigException("--control and standard input must each have a text");
     }
@@ -115,6 +123,33 @@ final class SearchFilesCommand implements Callable<Integer> {
     return patterns;
   }
 
+  private static String readInput() throws IOException {
+    try {
+      String input = UTF_8.newDecoder().decode(ByteBuffer.wrap(System.in.readAllBytes())).toString();
+      // UTF-16 without a byte order mark can be valid UTF-8.
+      if (input.indexOf('\0') < 0) {
+        return input;
+      }
+    } catch (CharacterCodingException _) {
+      // Reported below.
+    }
+    throw new ConfigException("standard input is not UTF-8 text; save it as UTF-8");
+  }
+
+  /** Replaces JSON's escape sequences, which stored bodies keep, by the bytes of their UTF-8. */
+  static String decodeEscapes(String text) {
+    return text.indexOf('\\') < 0
+        ? text
+        : ESCAPE_RUN
+            .matcher(text)
+            .replaceAll(
+                escapes -> {
+                  String decoded =
+                      JsonMapper.shared().readValue('"' + escapes.group() + '"', String.class);
+                  return Matcher.quoteReplacement(new String(decoded.getBytes(UTF_8), ISO_8859_1));
+                });
+  }
+
   /** Prints the line numbers of the matches, not their texts, which must not reach a log. */
   private static BitSet searchFile(FileSearch search, Path path, List<String> patterns)
       throws IOException {
@@ -124,9 +159,10 @@ final class SearchFilesCommand implements Callable<Integer> {
           path,
           content,
           text -> {
+            String decoded = decodeEscapes(text);
             for (int index = 0; index < patterns.size(); index++) {
               String pattern = patterns.get(index);
-              if (!matches.get(index) && !pattern.isEmpty() && text.contains(pattern)) {
+              if (!matches.get(index) && !pattern.isEmpty() && (text.contains(pattern) || decoded.contains(pattern))) {
                 matches.set(index);
               }
             }

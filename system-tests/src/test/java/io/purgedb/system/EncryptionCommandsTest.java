@@ -51,6 +51,10 @@ final class EncryptionCommandsTest {
           .doesNotContain("line 1", "QZM");
       assertThat(searchFiles("QZABSENT", "QZMüller").output()).contains("proves nothing");
       assertThat(searchFiles("qzlive", "").exitCode()).isEqualTo(1);
+      assertThat(searchFiles("qzlive", "Q\0Z\0").output()).contains("not UTF-8");
+      node.putDocument("/qzrecords/escaped", Map.of("name", "QZ\"Jo\" a\\b"));
+      assertThat(searchFiles("qzlive", "\"QZMüller\" \nQZ\"Jo\" a\\b\n").output())
+          .contains("2 of 2 texts");
 
       node.sendUntilDefinite("POST", "/qzrecords/_purge", Map.of("visit", "*")).expectStatus(201);
       Polling.waitUntil(
