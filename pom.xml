@@ -117,6 +117,11 @@
         </exclusions>
       </dependency>
       <dependency>
+        <groupId>com.hankcs</groupId>
+        <artifactId>aho-corasick-double-array-trie</artifactId>
+        <version>1.2.3</version>
+      </dependency>
+      <dependency>
         <groupId>de.siegmar</groupId>
         <artifactId>fastcsv</artifactId>
         <version>4.1.0</version>

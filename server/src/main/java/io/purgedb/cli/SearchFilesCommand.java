@@ -44,10 +44,6 @@ final class SearchFilesCommand implements Callable<Integer> {
   /** Exceeds a compressed record, and bounds the size of a text. */
   private static final int OVERLAP_BYTES = 64 << 10;
 
-  /** Adjacent sequences are decoded together, because two can form one code point. */
-  private static final Pattern ESCAPE_RUN =
-      Pattern.compile("(?:\\\\(?:u\\p{XDigit}{4}|[\"\\\\/bfnrt]))++");
-
   @Option(
       names = "--config",
       required = true,
@@ -65,6 +61,7 @@ final class SearchFilesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     List<String> patterns = readPatterns();
+    TextMatcher matcher = new TextMatcher(patterns);
     BitSet matches = new BitSet();
     Set<Path> searchedPaths = new HashSet<>();
     try (NodeEncryption node =
@@ -81,7 +78,7 @@ final class SearchFilesCommand implements Callable<Integer> {
                 new FileSearch(node.getEncryption(directory), readLogKeys(directory), OVERLAP_BYTES);
             searches.put(directory, search);
           }
-          matches.or(searchFile(search, path, patterns));
+          matches.or(searchFile(search, path, matcher));
         }
       }
     }
@@ -136,37 +133,12 @@ final class SearchFilesCommand implements Callable<Integer> {
     throw new ConfigException("standard input is not UTF-8 text; save it as UTF-8");
   }
 
-  /** Replaces JSON's escape sequences, which stored bodies keep, by the bytes of their UTF-8. */
-  static String decodeEscapes(String text) {
-    return text.indexOf('\\') < 0
-        ? text
-        : ESCAPE_RUN
-            .matcher(text)
-            .replaceAll(
-                escapes -> {
-                  String decoded =
-                      JsonMapper.shared().readValue('"' + escapes.group() + '"', String.class);
-                  return Matcher.quoteReplacement(new String(decoded.getBytes(UTF_8), ISO_8859_1));
-                });
-  }
-
   /** Prints the line numbers of the matches, not their texts, which must not reach a log. */
-  private static BitSet searchFile(FileSearch search, Path path, List<String> patterns)
+  private static BitSet searchFile(FileSearch search, Path path, TextMatcher matcher)
       throws IOException {
     BitSet matches = new BitSet();
     try (InputStream content = Files.newInputStream(path)) {
-      search.decodeFile(
-          path,
-          content,
-          text -> {
-            String decoded = decodeEscapes(text);
-            for (int index = 0; index < patterns.size(); index++) {
-              String pattern = patterns.get(index);
-              if (!matches.get(index) && !pattern.isEmpty() && (text.contains(pattern) || decoded.contains(pattern))) {
-                matches.set(index);
-              }
-            }
-          });
+      search.decodeFile(path, content, text -> matcher.findPatterns(text, matches));
     } catch (NoSuchFileException _) {
       // A running node has renamed or deleted it.
     }
