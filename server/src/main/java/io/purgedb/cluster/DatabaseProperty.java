@@ -29,6 +29,8 @@ public enum DatabaseProperty {
   LOSS_AT_DEMOTION("_loss_at_demotion"),
   /** A field that erasure orders have used. It only makes later orders faster. */
   ERASURE_FIELD("erasure_field/"),
+  /** The JSON list of the fields that were declared for erasure orders. Needs feature level 7. */
+  DECLARED_ERASURE_FIELDS("_erasure_fields"),
   /** The epoch second at which the last finished backup started. */
   BACKUP_TIME("_last_backup"),
   /** The epoch second at which the last finished registry export started. */

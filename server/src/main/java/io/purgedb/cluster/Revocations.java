@@ -190,6 +190,7 @@ public final class Revocations {
           ACCEPTED_LOSS,
           LOSS_AT_DEMOTION,
           ERASURE_FIELD,
+          DECLARED_ERASURE_FIELDS,
           BACKUP_TIME,
           REGISTRY_EXPORT_TIME,
           CONSUMER,

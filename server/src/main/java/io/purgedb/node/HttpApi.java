@@ -1,5 +1,6 @@
 package io.purgedb.node;
 
+import io.purgedb.http.erasure.ErasureFieldRoutes;
 import io.purgedb.http.erasure.ReceiptKeyRoutes;
 import io.purgedb.coordinator.proof.ReceiptKeys;
 import java.security.SecureRandom;
@@ -133,6 +134,7 @@ final class HttpApi {
             new RepeatedWriteDetector(fanOut, loops.getFirst()))
         .addTo(routes);
     new LegalHoldRoutes(new LegalHoldService(loops.getFirst(), metadata, erasures)).addTo(routes);
+    new ErasureFieldRoutes(metadata).addTo(routes);
     new ComplianceRoutes(metadata).addTo(routes);
     new PurgeFeedRoutes(new PurgeFeed(workers.stream().map(Worker::getParts).toList()))
         .addTo(routes);

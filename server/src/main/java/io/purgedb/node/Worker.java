@@ -1,5 +1,6 @@
 package io.purgedb.node;
 
+import io.purgedb.erasure.FieldPreparation;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.purgedb.admin.AdminWorker;
 import io.purgedb.admin.WorkerParts;
@@ -111,6 +112,7 @@ public final class Worker {
   private final WorkerParts parts;
   private final JobRunner jobRunner;
   private final ErasureWorker erasureWorker;
+  private final FieldPreparation fieldPreparation;
   private final StoreRegistration registration;
   private final Map<ShardStore, ConsumerInput> consumerInputs = new HashMap<>();
   private @Nullable ClusterMetadata appliedMetadata;
@@ -159,6 +161,7 @@ public final class Worker {
     adminWorker = new AdminWorker(parts);
     jobRunner = new JobRunner(parts);
     erasureWorker = new ErasureWorker(parts, jobRunner);
+    fieldPreparation = new FieldPreparation(parts);
     replication.getExpiry().setBuildProgress(indexManager::countPendingBuildChanges);
     new FeedSource(parts).registerMethods();
     replication.getMoveDriver().setConsumerGuard(new ConsumerMoveGuard(parts));
@@ -301,6 +304,7 @@ public final class Worker {
       FieldSet fields = ErasureFields.listFields(database);
       if (!fields.pathHashes().isEmpty()) {
         updated.rules.getFieldHistory().trackIfEmpty(fields);
+        fieldPreparation.checkCopy(updated);
       }
       indexManager.setFieldAnalyzer(
           copy,

@@ -216,6 +216,27 @@ final class OrderValidationTest {
   }
 
   @Test
+  void declaresErasureFieldsAndRefusesInvalidOnes() throws Exception {
+    sendRequest("PUT", "_erasure_fields", "{'fields':['patient.id','visit','visit']}", 200);
+    for (String body :
+        List.of(
+            "{}",
+            "{'fields':'patient'}",
+            "{'fields':[1]}",
+            "{'fields':['']}",
+            "{'fields':['$or']}",
+            "{'fields':[],'other':1}",
+            "{'fields':[" + "'a',".repeat(16) + "'b']}")) {
+      sendRequest("PUT", "_erasure_fields", body, 400);
+    }
+
+    assertThat(sendRequest("GET", "_erasure_fields", "", 200))
+        .hasToString("{\"fields\":[\"patient.id\",\"visit\"]}");
+    sendRequest("PUT", "_erasure_fields", "{'fields':[]}", 200);
+    assertThat(sendRequest("GET", "_erasure_fields", "", 200).path("fields")).isEmpty();
+  }
+
+  @Test
   void signedReceiptNamesTheUserAndCommitsToItsTargets() throws Exception {
     savePatients(List.of("p1", "p2", "p1"));
     String publicKey =

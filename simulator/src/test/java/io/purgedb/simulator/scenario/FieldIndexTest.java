@@ -1,5 +1,7 @@
 package io.purgedb.simulator.scenario;
 
+import io.purgedb.rule.FieldSet;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -219,6 +221,50 @@ class FieldIndexTest {
         .callErasures(
             1, service -> service.previewOrder(fixture.getDatabase(), createScope(selector)))
         .matchedCount();
+  }
+
+  @SeededTest
+  void declaredFieldBecomesCompleteInTheBackground(long seed) {
+    startCluster(seed);
+    pushRevision("corrected", "{}", false, pushRevision("corrected", SELECTOR, false));
+    fixture.runForSeconds(10);
+    assertThat(fixture.findNodesWithMarker("qzqzq")).containsExactly(0, 1, 2);
+
+    declareField("patient");
+    assertThat(fixture.cluster.getCopies()).noneMatch(this::hasCompleteField);
+    fixture.scheduler.runFor(Duration.ofMillis(1900 + random.nextInt(300)));
+    fixture.getNode(2).crashProcess();
+    fixture.restartNode(2);
+    fixture.scheduler.runUntil(
+        () -> fixture.cluster.getCopies().stream().allMatch(this::hasCompleteField));
+
+    assertThat(fixture.findNodesWithMarker("qzqzq")).isEmpty();
+    FieldSet declared = ErasureFields.listFields(fixture.getDatabase());
+    fixture.saveDocument("qzqzqvisit", SELECTOR);
+    assertThat(eraseMatches(SELECTOR).purgedCount()).isEqualTo(1);
+    assertThat(fixture.findNodesWithMarker("qzqzq")).isEmpty();
+    assertThat(ErasureFields.listFields(fixture.getDatabase())).isEqualTo(declared);
+  }
+
+  @Test
+  void fieldOfAnEmptyDatabaseIsCompleteAtOnce() {
+    startCluster(1);
+
+    declareField("patient");
+
+    assertThat(fixture.cluster.getCopies()).allMatch(this::hasCompleteField);
+    saveAllKindsOfMatches();
+    assertThat(eraseMatches(SELECTOR).purgedCount()).isEqualTo(3);
+    assertThat(fixture.findNodesWithMarker("qzqzq")).isEmpty();
+  }
+
+  private void declareField(String path) {
+    fixture
+        .cluster
+        .metadata
+        .submit(ErasureFields.createDeclaration(fixture.getDatabase(), List.of(path)))
+        .join();
+    fixture.scheduler.runFor(Duration.ofMillis(100));
   }
 
   @Test
