@@ -217,7 +217,7 @@ final class DevDirectory {
         config.admin(),
         new Cluster(
             cluster.secret(),
-cluster.alternateSecret(),
+            cluster.alternateSecret(),
             cluster.workerCount(),
             new Listen(cluster.listen().host(), clusterPort + nodeId),
             members),

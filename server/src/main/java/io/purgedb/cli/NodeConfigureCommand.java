@@ -87,7 +87,7 @@ final class NodeConfigureCommand implements Callable<Integer> {
         template.admin(),
         new Cluster(
             cluster.secret(),
-cluster.alternateSecret(),
+            cluster.alternateSecret(),
             cluster.workerCount(),
             deriveListen(cluster.listen(), member.host(), newHost, portOffset),
             members),

@@ -1,21 +1,18 @@
 package io.purgedb.cli;
 
-import tools.jackson.databind.json.JsonMapper;
-import io.purgedb.erasure.IdPadding;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.nio.charset.CharacterCodingException;
-import java.nio.ByteBuffer;
-import io.purgedb.runtime.encryption.LogKeyFile;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.purgedb.erasure.IdPadding;
 import io.purgedb.node.ConfigException;
 import io.purgedb.node.NodeConfigFile;
 import io.purgedb.node.NodeEncryption;
+import io.purgedb.runtime.encryption.LogKeyFile;
 import io.purgedb.storage.inspection.FileSearch;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -75,7 +72,8 @@ final class SearchFilesCommand implements Callable<Integer> {
           FileSearch search = searches.get(directory);
           if (search == null) {
             search =
-                new FileSearch(node.getEncryption(directory), readLogKeys(directory), OVERLAP_BYTES);
+                new FileSearch(
+                    node.getEncryption(directory), readLogKeys(directory), OVERLAP_BYTES);
             searches.put(directory, search);
           }
           matches.or(searchFile(search, path, matcher));
@@ -122,7 +120,8 @@ final class SearchFilesCommand implements Callable<Integer> {
 
   private static String readInput() throws IOException {
     try {
-      String input = UTF_8.newDecoder().decode(ByteBuffer.wrap(System.in.readAllBytes())).toString();
+      String input =
+          UTF_8.newDecoder().decode(ByteBuffer.wrap(System.in.readAllBytes())).toString();
       // UTF-16 without a byte order mark can be valid UTF-8.
       if (input.indexOf('\0') < 0) {
         return input;

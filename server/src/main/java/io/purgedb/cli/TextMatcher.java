@@ -41,7 +41,8 @@ final class TextMatcher {
         (_, _, indexes) -> indexes.forEach(index -> matches.set(index));
     trie.parseText(text, recorder);
     if (text.indexOf('\\') >= 0) {
-      trie.parseText(ESCAPE_RUN.matcher(text).replaceAll(run -> decodeEscapes(run.group())), recorder);
+      trie.parseText(
+          ESCAPE_RUN.matcher(text).replaceAll(run -> decodeEscapes(run.group())), recorder);
     }
   }
 

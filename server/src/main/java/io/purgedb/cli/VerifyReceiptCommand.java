@@ -1,6 +1,5 @@
 package io.purgedb.cli;
 
-import tools.jackson.databind.JsonNode;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.proof.ReceiptSigner;
 import io.purgedb.erasure.IdPadding;
@@ -25,6 +24,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MappingIterator;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;

@@ -1,10 +1,10 @@
 package io.purgedb.cluster;
 
-import io.purgedb.cluster.raft.RaftLog;
 import io.purgedb.cluster.LeaderProtocol.KnownState;
 import io.purgedb.cluster.LeaderProtocol.ProposalRequest;
 import io.purgedb.cluster.LeaderProtocol.Reply;
 import io.purgedb.cluster.raft.MachineToken;
+import io.purgedb.cluster.raft.RaftLog;
 import io.purgedb.cluster.raft.RaftMembership;
 import io.purgedb.cluster.raft.RaftVoter;
 import io.purgedb.cluster.raft.VoterHost;

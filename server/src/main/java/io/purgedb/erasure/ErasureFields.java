@@ -1,20 +1,20 @@
 package io.purgedb.erasure;
 
-import tools.jackson.databind.node.JsonNodeFactory;
-import io.purgedb.model.DatabaseException;
-import io.purgedb.selector.Selector;
-import io.purgedb.rule.RuleSelector;
-import io.purgedb.selector.JsonTrees;
 import io.purgedb.admin.AdminJson;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DatabaseProperty;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.index.analysis.FieldAnalyzer;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.RulePhase;
 import io.purgedb.rule.FieldSet;
 import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSelector;
 import io.purgedb.rule.RuleSet;
+import io.purgedb.selector.JsonTrees;
+import io.purgedb.selector.Selector;
 import java.util.List;
+import tools.jackson.databind.node.JsonNodeFactory;
 
 /**
  * The fields of one database whose history each copy tracks: the declared ones, and those that its
@@ -24,7 +24,7 @@ import java.util.List;
 public final class ErasureFields {
   private static final String PROPERTY_PREFIX = DatabaseProperty.ERASURE_FIELD.getPropertyName();
   private static final String DECLARED_PROPERTY =
- DatabaseProperty.DECLARED_ERASURE_FIELDS.getPropertyName();
+      DatabaseProperty.DECLARED_ERASURE_FIELDS.getPropertyName();
   private static final int MAX_PATH_LENGTH = 256;
   static final int MAX_FIELD_COUNT = 16;
   private static final int MAX_NAME_COUNT = 32;
@@ -85,7 +85,8 @@ public final class ErasureFields {
 
   /** Returns what an order that compares {@code path} with a value would add. */
   private static FieldSet hashPath(DatabaseInfo database, String path) {
-    Selector selector = Selector.parseExact(JsonNodeFactory.instance.objectNode().put(path, "value"));
+    Selector selector =
+        Selector.parseExact(JsonNodeFactory.instance.objectNode().put(path, "value"));
     return FieldSet.fromSelector(
         JsonTrees.parse(RuleSelector.hashSelector(selector, database.hashKey()).json()));
   }

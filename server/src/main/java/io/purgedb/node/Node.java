@@ -261,7 +261,8 @@ public final class Node implements AutoCloseable {
     Path markerDirectory = config.computeMarkerDirectory();
     // After an exchange of the two secrets, the markers still have the name of the other one.
     Path formerDirectory =
-        SharedMemoryMarker.getNodeDirectory(config.cluster().listSecrets().getLast(), config.nodeId());
+        SharedMemoryMarker.getNodeDirectory(
+            config.cluster().listSecrets().getLast(), config.nodeId());
     boolean isRenamed = !Files.exists(markerDirectory) && Files.exists(formerDirectory);
     Path lockedDirectory = isRenamed ? formerDirectory : markerDirectory;
     SharedMemoryMarker.createNodeDirectory(lockedDirectory);

@@ -1,6 +1,5 @@
 package io.purgedb.node;
 
-import io.purgedb.erasure.FieldPreparation;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.purgedb.admin.AdminWorker;
 import io.purgedb.admin.WorkerParts;
@@ -16,6 +15,7 @@ import io.purgedb.coordinator.feed.FeedSource;
 import io.purgedb.coordinator.job.JobRunner;
 import io.purgedb.erasure.ErasureFields;
 import io.purgedb.erasure.ErasureWorker;
+import io.purgedb.erasure.FieldPreparation;
 import io.purgedb.index.IndexManager;
 import io.purgedb.index.analysis.FieldAnalyzer;
 import io.purgedb.index.feed.IndexCheckpoint;

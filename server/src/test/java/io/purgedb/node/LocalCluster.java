@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.purgedb.http.Json;
-import io.purgedb.runtime.linux.SharedMemoryMarker;
 import io.purgedb.testing.FileText;
 import io.purgedb.users.PasswordHash;
 import java.io.IOException;

@@ -31,7 +31,11 @@ final class SecretRotationTest {
       String cookie =
           parseCookie(
               cluster.send(
-                  0, ANONYMOUS, "POST", "/_session", "{\"name\":\"admin\",\"password\":\"secret\"}"));
+                  0,
+                  ANONYMOUS,
+                  "POST",
+                  "/_session",
+                  "{\"name\":\"admin\",\"password\":\"secret\"}"));
       String firstCookie = cookie;
       NodeConfig original = NodeConfigFile.read(cluster.getConfigFile(0));
       String oldSecret = original.cluster().secret();
@@ -75,7 +79,8 @@ final class SecretRotationTest {
       JsonNode firstKey = readKeys(cluster);
       String secret = NodeConfigFile.read(cluster.getConfigFile(0)).cluster().secret();
       assertThat(firstKey.path("public_key").asString())
-          .isNotEqualTo(new ReceiptSigner(ReceiptSigner.derivePrivateKey(secret)).formatPublicKey());
+          .isNotEqualTo(
+              new ReceiptSigner(ReceiptSigner.derivePrivateKey(secret)).formatPublicKey());
       cluster.createDatabase("records");
       String order = "{\"ids\":[\"a\"],\"reference\":\"case\"}";
       String path =

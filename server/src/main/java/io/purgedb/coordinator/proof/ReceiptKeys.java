@@ -1,6 +1,5 @@
 package io.purgedb.coordinator.proof;
 
-import java.util.Objects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.admin.AdminJson;
@@ -13,6 +12,7 @@ import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;

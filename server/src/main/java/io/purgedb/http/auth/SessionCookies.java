@@ -1,6 +1,5 @@
 package io.purgedb.http.auth;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.cookie.CookieHeaderNames.SameSite;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Base64;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -159,7 +159,8 @@ public final class SessionCookies {
     return MessageDigest.isEqual(token.signature(), signature)
         || (account.isServerAdmin()
             && MessageDigest.isEqual(
-                token.signature(), withAdminTag(mac, signature, token.sessionId(), account.name())));
+                token.signature(),
+                withAdminTag(mac, signature, token.sessionId(), account.name())));
   }
 
   /**
@@ -196,7 +197,8 @@ public final class SessionCookies {
     return new Token(expiryEpochSecond, sessionId, signature, name);
   }
 
-  private static byte[] computeSignature(Mac mac, long expiryEpochSecond, long sessionId, Account account) {
+  private static byte[] computeSignature(
+      Mac mac, long expiryEpochSecond, long sessionId, Account account) {
     String message =
         expiryEpochSecond
             + ":"

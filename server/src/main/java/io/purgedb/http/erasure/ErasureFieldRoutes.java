@@ -45,7 +45,9 @@ public final class ErasureFieldRoutes {
   private CompletableFuture<Response> declareFields(Request request) {
     JsonNode body = request.parseJsonObject();
     JsonNode fields = body.path("fields");
-    if (body.size() != 1 || !fields.isArray() || !fields.valueStream().allMatch(JsonNode::isString)) {
+    if (body.size() != 1
+        || !fields.isArray()
+        || !fields.valueStream().allMatch(JsonNode::isString)) {
       throw DatabaseException.createBadRequest(
           "The body must have one member, `fields`, with an array of strings.");
     }

@@ -3,7 +3,6 @@ package io.purgedb.http.erasure;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.admin.AdminJson;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.proof.ReceiptSigner;
 import io.purgedb.erasure.ErasureService;
 import io.purgedb.erasure.Receipt;
 import io.purgedb.erasure.ReceiptFilter;

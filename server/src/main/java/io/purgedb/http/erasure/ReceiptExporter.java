@@ -1,12 +1,12 @@
 package io.purgedb.http.erasure;
 
-import io.purgedb.coordinator.proof.ReceiptKeys;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.admin.AdminJson;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.RepositoryProperties;
 import io.purgedb.coordinator.proof.DigestKey;
+import io.purgedb.coordinator.proof.ReceiptKeys;
 import io.purgedb.coordinator.proof.ReceiptSigner;
 import io.purgedb.erasure.Receipt;
 import io.purgedb.http.device.DeviceRegistry;
@@ -43,7 +43,7 @@ public final class ReceiptExporter {
     }
     return addDeviceCount(json, database, receipt)
         .thenCompose(_ -> keys.readKeys())
-.thenComposeAsync(current -> loop.offload(() -> current.signer().signReceipt(json)), loop);
+        .thenComposeAsync(current -> loop.offload(() -> current.signer().signReceipt(json)), loop);
   }
 
   /** The count is null while it cannot be read, because the receipt needs fewer shards. */

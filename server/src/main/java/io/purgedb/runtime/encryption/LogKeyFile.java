@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * intact copy. A destroyed key is therefore in no block of either file. Thread-safe. Blocks.
  *
  * <p>A slot has 128 bytes, which are zero while it is free: the format version (4), the start and
- * end positions (8 each), the wrapped metadata and payload keys (40 each; zeros if destroyed), their
- * CRC-32C (4), and zeros.
+ * end positions (8 each), the wrapped metadata and payload keys (40 each; zeros if destroyed),
+ * their CRC-32C (4), and zeros.
  */
 public final class LogKeyFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogKeyFile.class);

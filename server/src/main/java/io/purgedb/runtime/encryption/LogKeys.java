@@ -118,8 +118,8 @@ public final class LogKeys {
   }
 
   /**
-   * Encrypts or decrypts the {@code length} bytes at {@code position} into {@code target}, which may
-   * be the same range of {@code source}. It skips the positions that have no key.
+   * Encrypts or decrypts the {@code length} bytes at {@code position} into {@code target}, which
+   * may be the same range of {@code source}. It skips the positions that have no key.
    */
   public void transformRange(
       Field field,

@@ -1,8 +1,5 @@
 package io.purgedb.storage.inspection;
 
-import io.purgedb.storage.log.SegmentDecryptor.Keystream;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.luben.zstd.Zstd;
@@ -10,13 +7,16 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.purgedb.runtime.encryption.DirectoryEncryption;
 import io.purgedb.storage.log.SegmentDecryptor;
+import io.purgedb.storage.log.SegmentDecryptor.Keystream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes the files of one directory into texts for a search, with one character for each byte. It
@@ -38,7 +38,8 @@ public final class FileSearch {
    *
    * @param logKeyFiles see {@link SegmentDecryptor#SegmentDecryptor}
    */
-  public FileSearch(DirectoryEncryption encryption, List<byte[]> logKeyFiles, int overlapBytes) throws IOException {
+  public FileSearch(DirectoryEncryption encryption, List<byte[]> logKeyFiles, int overlapBytes)
+      throws IOException {
     this.encryption = encryption;
     this.overlapBytes = overlapBytes;
     segmentDecryptor = new SegmentDecryptor(encryption, logKeyFiles);

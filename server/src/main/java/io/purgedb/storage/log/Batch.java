@@ -1,6 +1,7 @@
 package io.purgedb.storage.log;
 
 import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.ArrayDeque;

@@ -23,7 +23,8 @@ final class CachedLogReader {
       return null;
     }
     LogRecord record =
-        RecordFormat.parseIntact(readBuffer, 0, sizeBytes, position, files.getSalt(), files.getView().keys);
+        RecordFormat.parseIntact(
+            readBuffer, 0, sizeBytes, position, files.getSalt(), files.getView().keys);
     // Only a blocking read tells damage from an I/O error.
     return record.type() == RecordType.GAP ? null : record;
   }

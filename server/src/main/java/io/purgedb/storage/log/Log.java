@@ -190,8 +190,7 @@ public final class Log {
         payload,
         isEncrypted,
         nonce);
-    hasAppendedPlaintext |=
-        !isEncrypted && type != RecordType.COMMIT && type != RecordType.STATE;
+    hasAppendedPlaintext |= !isEncrypted && type != RecordType.COMMIT && type != RecordType.STATE;
     openBatch.recordCount++;
     if (loop.getWorkClass() != WorkClass.MAINTENANCE) {
       openBatch.foregroundRecordCount++;
@@ -334,7 +333,9 @@ public final class Log {
     for (int index = 0; index < positions.length; index++) {
       if (records[index] == null) {
         byte[] bytes = view.read(positions[index], sizes[index]);
-        records[index] = RecordFormat.parseIntact(bytes, 0, bytes.length, positions[index], view.salt, view.keys);
+        records[index] =
+            RecordFormat.parseIntact(
+                bytes, 0, bytes.length, positions[index], view.salt, view.keys);
       }
     }
     return Arrays.asList(records);

@@ -134,7 +134,7 @@ public record LogRecord(
     return type != RecordType.GAP
         && (getPayloadSizeBytes() == 0
             || (RecordFormat.hasChecksum(bytes, offset + headerSizeBytes, getPayloadSizeBytes(), 0)
- && hasKeys(Field.PAYLOAD)));
+                && hasKeys(Field.PAYLOAD)));
   }
 
   int getPayloadSizeBytes() {

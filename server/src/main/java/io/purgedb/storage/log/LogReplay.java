@@ -1,7 +1,7 @@
 package io.purgedb.storage.log;
 
-import io.purgedb.runtime.encryption.MissingKeyException;
 import io.purgedb.model.Encoding;
+import io.purgedb.runtime.encryption.MissingKeyException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;

@@ -1,11 +1,10 @@
 package io.purgedb.storage.log;
 
-import java.util.function.UnaryOperator;
-import io.purgedb.runtime.encryption.LogKeys;
-import io.purgedb.runtime.encryption.LogKeyFile;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.encryption.DirectoryEncryption;
+import io.purgedb.runtime.encryption.LogKeyFile;
+import io.purgedb.runtime.encryption.LogKeys;
 import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileHandle;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -278,7 +278,8 @@ public final class LogSegmentFiles {
     return run(_ -> {
           manifest.write(header);
           keys.file.updateKeys(stored -> stored.removeBefore(newStartPosition));
-        }).thenRun(() -> segments.retireBefore(newStartPosition));
+        })
+        .thenRun(() -> segments.retireBefore(newStartPosition));
   }
 
   /** See {@link Log#stripSegment}. {@code limitPosition} is sealed. */
@@ -289,7 +290,8 @@ public final class LogSegmentFiles {
     return call(view -> {
           // Makes a loss of the copies evident.
           manifest.write(header);
-          LogSegment result = segmentDirectory.stripSegment(segment, view, firstPosition, limitPosition);
+          LogSegment result =
+              segmentDirectory.stripSegment(segment, view, firstPosition, limitPosition);
           if (result.isStripped()) {
             keys.file.updateKeys(
                 stored -> stored.removePayloadKeys(basePosition, segment.getEndPosition()));
@@ -337,7 +339,7 @@ public final class LogSegmentFiles {
                     view -> {
                       manifest.writeAllocatedPosition(view.salt, last.basePosition());
                       keys.file.updateKeys(keyChange);
- segmentDirectory.deleteSegments(List.of(last), _ -> true);
+                      segmentDirectory.deleteSegments(List.of(last), _ -> true);
                       fileSystem.syncDirectory(directory);
                     }))
         .thenCompose(_ -> refreshFreeSpace())

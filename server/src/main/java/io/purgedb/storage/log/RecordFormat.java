@@ -174,7 +174,8 @@ public final class RecordFormat {
     if ((metadataSize | payloadSize) < 0 || Math.max(metadataSize, payloadSize) > MAX_FIELD_BYTES) {
       return null;
     }
-    int metadataOffset = isEncrypted ? prefixEndOffset + NONCE_BYTES + KEY_ID_BYTES : prefixEndOffset;
+    int metadataOffset =
+        isEncrypted ? prefixEndOffset + NONCE_BYTES + KEY_ID_BYTES : prefixEndOffset;
     int headerSize = metadataOffset - offset + (int) metadataSize + CHECKSUM_BYTES;
     return new LogRecord(
         TYPES[bytes[typeOffset] - RecordType.COMMIT.code],

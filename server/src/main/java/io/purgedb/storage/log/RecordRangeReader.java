@@ -46,7 +46,8 @@ public final class RecordRangeReader {
         int index = order[rank];
         int offset = (int) (positions[index] - fromPosition);
         LogRecord record =
-            RecordFormat.parseIntact(bytes, offset, sizes[index], positions[index], view.salt, view.keys);
+            RecordFormat.parseIntact(
+                bytes, offset, sizes[index], positions[index], view.salt, view.keys);
         if (record.type() != RecordType.GAP) {
           visitor.visitRecord(index, record);
         }

@@ -1,11 +1,11 @@
 package io.purgedb.storage.log;
 
-import java.util.function.UnaryOperator;
 import io.purgedb.runtime.encryption.LogKeys;
 import io.purgedb.runtime.io.FileHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +42,7 @@ final class SegmentList {
   private long strippedBytes;
   private long sizeBytes;
 
-  SegmentList(
-      List<LogSegment> segments, long salt, LogKeys keys, long startPosition) {
+  SegmentList(List<LogSegment> segments, long salt, LogKeys keys, long startPosition) {
     this.segments = new ArrayList<>(segments);
     this.salt = salt;
     this.keys = keys;
@@ -258,9 +257,7 @@ final class SegmentList {
     allSegments.addAll(segments);
     keys =
         keys.removeBefore(
-            Stream.of(
-                    unreachableSegments.stream(),
-                    allSegments.stream())
+            Stream.of(unreachableSegments.stream(), allSegments.stream())
                 .flatMapToLong(each -> each.limit(1).mapToLong(LogSegment::basePosition))
                 .min()
                 .orElse(0));

@@ -71,8 +71,13 @@ final class SegmentWiper {
   private CompletableFuture<Void> deleteFiles(List<LogSegment> removed) {
     return tasks
         .awaitRunningTasks()
-        .thenCompose(_ -> files.run(
-   view -> segmentDirectory.deleteSegments(removed, segment -> view.findEncryptedStart(segment) > segment.basePosition())));
+        .thenCompose(
+            _ ->
+                files.run(
+                    view ->
+                        segmentDirectory.deleteSegments(
+                            removed,
+                            segment -> view.findEncryptedStart(segment) > segment.basePosition())));
   }
 
   CompletableFuture<Void> awaitWipes() {

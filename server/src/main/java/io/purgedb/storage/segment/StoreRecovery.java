@@ -144,7 +144,8 @@ final class StoreRecovery {
 
   private void replayLog(LogSegmentFiles files, long startPosition, long syncedPosition)
       throws IOException {
-    endPosition = LogReplay.replay(files.getView(), startPosition, syncedPosition, this::replayRecord);
+    endPosition =
+        LogReplay.replay(files.getView(), startPosition, syncedPosition, this::replayRecord);
   }
 
   /**

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Mutual challenge-response authentication by the cluster secret. The messages are, in order: the
  * client's {@link HandshakeMessage}, the server's handshake message, the client's proof, the
  * server's proof. The client proves first, so an unauthenticated client obtains nothing derived
- * from the secret. A client proves its first secret. A server accepts any of its secrets, and proves
- * the same one.
+ * from the secret. A client proves its first secret. A server accepts any of its secrets, and
+ * proves the same one.
  */
 abstract class Handshake extends ByteToMessageDecoder {
   private static final long TIMEOUT_MILLIS = 4000;

@@ -173,7 +173,8 @@ final class RaftMessageGuardTest {
     SimulatedFileSystem fileSystem = new SimulatedFileSystem(scheduler.createRandom());
     Path directory = Path.of("/metadata");
     fileSystem.createDirectories(directory);
-    store = new VoterStore(loop, fileSystem, directory, "raft", image.getVoterIds(), _ -> {}, () -> {});
+    store =
+        new VoterStore(loop, fileSystem, directory, "raft", image.getVoterIds(), _ -> {}, () -> {});
     store.adoptImage(image, 1);
     Transport transport =
         new Transport() {

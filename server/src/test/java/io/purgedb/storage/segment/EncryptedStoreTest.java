@@ -1,7 +1,5 @@
 package io.purgedb.storage.segment;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.purgedb.runtime.encryption.LogKeyFile;
 import static io.purgedb.storage.segment.StoreFixture.SHARD;
 import static io.purgedb.storage.segment.StoreFixture.encode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.Document;
+import io.purgedb.runtime.encryption.LogKeyFile;
 import io.purgedb.runtime.encryption.MissingKeyException;
 import io.purgedb.storage.log.SegmentDecryptor;
 import io.purgedb.testing.SimulatedEncryption;
@@ -26,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class EncryptedStoreTest {

@@ -1,7 +1,5 @@
 package io.purgedb.simulator.scenario;
 
-import io.purgedb.rule.FieldSet;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,10 +11,12 @@ import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.rule.FieldSet;
 import io.purgedb.runtime.Futures;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -231,7 +231,7 @@ class FieldIndexTest {
     assertThat(fixture.findNodesWithMarker("qzqzq")).containsExactly(0, 1, 2);
 
     declareField("patient");
-    assertThat(fixture.cluster.getCopies()).noneMatch(this::hasCompleteField);
+    assertThat(fixture.cluster.getCopies()).anyMatch(copy -> !hasCompleteField(copy));
     fixture.scheduler.runFor(Duration.ofMillis(1900 + random.nextInt(300)));
     fixture.getNode(2).crashProcess();
     fixture.restartNode(2);
@@ -247,12 +247,13 @@ class FieldIndexTest {
   }
 
   @Test
-  void fieldOfAnEmptyDatabaseIsCompleteAtOnce() {
+  void fieldOfAnEmptyShardIsCompleteAtOnce() {
     startCluster(1);
 
     declareField("patient");
 
-    assertThat(fixture.cluster.getCopies()).allMatch(this::hasCompleteField);
+    // The other shard has the design document.
+    assertThat(fixture.cluster.getCopies()).filteredOn(this::hasCompleteField).hasSize(3);
     saveAllKindsOfMatches();
     assertThat(eraseMatches(SELECTOR).purgedCount()).isEqualTo(3);
     assertThat(fixture.findNodesWithMarker("qzqzq")).isEmpty();

@@ -19,6 +19,8 @@ import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.ReplacedDirectory;
+import io.purgedb.storage.log.FileHeader;
+import io.purgedb.storage.log.SegmentDecryptor;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -297,15 +299,25 @@ class OperatorMistakeTest {
     scenario.runForSeconds(5);
     SimulatedFileSystem disk = scenario.first.disk;
     String marker = KnownRevision.getMarker(revision.content);
-    for (Path path : disk.findFilesContaining(marker)) {
-      String text = disk.readPlaintext(path);
-      if (path.toString().endsWith(".segment")) {
-        Pattern.compile(marker)
-            .matcher(text)
-            .results()
-            .forEach(match -> disk.flipBit(path, match.start()));
-      }
+    List<Path> paths =
+        disk.listAllFiles().stream().filter(path -> path.toString().endsWith(".segment")).toList();
+    List<String> texts = paths.stream().map(disk::readPlaintext).toList();
+    for (int index = 0; index < paths.size(); index++) {
+      Path path = paths.get(index);
+      int sizeBytes = texts.get(index).length();
+      // A record continues after the header of the log's next segment.
+      String continuation =
+          index + 1 < paths.size() && SegmentDecryptor.isSegmentFile(paths.get(index + 1))
+              ? texts.get(index + 1).substring(FileHeader.SIZE_BYTES)
+              : "";
+      Pattern.compile(marker)
+          .matcher(texts.get(index) + continuation)
+          .results()
+          .filter(match -> match.start() < sizeBytes)
+          .forEach(match -> disk.flipBit(path, match.start()));
     }
+    assertThat(disk.hasFlippedBit()).isTrue();
+    assertThat(disk.containsText(marker)).isFalse();
 
     restartNodes(OperatorMistakeTest::rebootWithFailedMount, scenario.second);
     return revision;

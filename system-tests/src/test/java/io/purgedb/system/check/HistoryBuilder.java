@@ -26,7 +26,8 @@ final class HistoryBuilder {
   static final String ID = "key";
   private static final String ORDER_ID = "01a31c5e0f2b7d41c09a5e33b8f0";
   static final String RECEIPT_TIME = "2027-01-06T10:00:00Z";
-  private static final ReceiptSigner SIGNER = new ReceiptSigner(ReceiptSigner.derivePrivateKey("secret"));
+  private static final ReceiptSigner SIGNER =
+      new ReceiptSigner(ReceiptSigner.derivePrivateKey("secret"));
   private static final String SUBJECT_PREFIX = "subject";
   static final String ORDER_REASON = "The erasure order " + ORDER_ID + " refuses the write.";
 

@@ -1,13 +1,12 @@
 package io.purgedb.storage.log;
 
-import io.purgedb.storage.log.SegmentDecryptor.Keystream;
-import io.purgedb.runtime.encryption.LogKeys.Field;
-import io.purgedb.runtime.encryption.LogKeyFile;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.purgedb.runtime.encryption.DirectoryEncryption;
+import io.purgedb.runtime.encryption.LogKeyFile;
+import io.purgedb.runtime.encryption.LogKeys.Field;
 import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.storage.log.SegmentDecryptor.Keystream;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Decrypts and changes the files of a closed log. */
 public final class LogFiles {
@@ -30,7 +30,8 @@ public final class LogFiles {
 
   /** Replaces each encrypted record in {@code content}, a copy of the segment at {@code path}. */
   public static void decryptSegment(
-      Map<Path, byte[]> files, Path path, DirectoryEncryption encryption, byte[] content) throws IOException {
+      Map<Path, byte[]> files, Path path, DirectoryEncryption encryption, byte[] content)
+      throws IOException {
     byte[] stored = requireNonNull(files.get(path));
     if (stored.length <= FileHeader.SIZE_BYTES) {
       return;
@@ -69,7 +70,8 @@ public final class LogFiles {
           payloadOffset = offset + record.headerSizeBytes();
         }
       }
-      content[FileHeader.SIZE_BYTES + offset] = (offset < payloadOffset ? metadata : payload)[offset];
+      content[FileHeader.SIZE_BYTES + offset] =
+          (offset < payloadOffset ? metadata : payload)[offset];
     }
   }
 
