@@ -121,6 +121,7 @@ public final class LogKeys {
    * Encrypts or decrypts the {@code length} bytes at {@code position} into {@code target}, which
    * may be the same range of {@code source}. It skips the positions that have no key.
    */
+  @SuppressWarnings("ReferenceEquality")
   public void transformRange(
       Field field,
       long nonce,
