@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogKeys {
   /** The result of {@link #computeId} for a range of which a part has no key. */
-  public static final long NO_ID = -1;
+  public static final int NO_ID = -1;
 
   /** The part of a record that a key encrypts. */
   public enum Field {
@@ -103,8 +103,8 @@ public final class LogKeys {
     return position;
   }
 
-  /** Returns the 32 bits that identify the keys of {@code field} in a range, or {@link #NO_ID}. */
-  public long computeId(Field field, long fromPosition, long toPosition) {
+  /** Returns the 16 bits that identify the keys of {@code field} in a range, or {@link #NO_ID}. */
+  public int computeId(Field field, long fromPosition, long toPosition) {
     int id = 0;
     long position = fromPosition;
     for (int index = findIndex(position); position < toPosition; index++) {
@@ -114,7 +114,7 @@ public final class LogKeys {
       id += keys.get(index).getId();
       position = endPositions[index];
     }
-    return Integer.toUnsignedLong(id);
+    return (char) id;
   }
 
   /**

@@ -88,8 +88,8 @@ public record LogRecord(
     if (keys == null) {
       return true;
     }
-    int keyId = ByteBuffer.wrap(bytes).getInt(getMetadataOffset() - RecordFormat.KEY_ID_BYTES);
-    return keys.computeId(field, position, endPosition) == Integer.toUnsignedLong(keyId);
+    int keyId = ByteBuffer.wrap(bytes).getChar(getMetadataOffset() - RecordFormat.KEY_ID_BYTES);
+    return keys.computeId(field, position, endPosition) == keyId;
   }
 
   int getMetadataOffset() {

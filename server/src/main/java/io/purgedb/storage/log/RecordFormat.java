@@ -8,6 +8,7 @@ import io.purgedb.runtime.encryption.LogKeys.Field;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * varint   payload size
  * varint   distance to the superseded record, or 0
  * 6 bytes  nonce, if the record is encrypted
- * int      the id of its keys, if the record is encrypted
+ * char     the id of its keys, if the record is encrypted
  * bytes    metadata
  * int      CRC32C of the above, XOR a hash of the log's salt and the record's position
  * bytes    payload
@@ -43,7 +44,7 @@ public final class RecordFormat {
   static final byte ENCRYPTED_CODE = (byte) 0xF7;
 
   static final int NONCE_BYTES = 6;
-  static final int KEY_ID_BYTES = Integer.BYTES;
+  static final int KEY_ID_BYTES = Character.BYTES;
 
   private static final int MAX_FIELD_BYTES = 1 << 29;
   private static final VarHandle INT_VIEW =
@@ -108,7 +109,7 @@ public final class RecordFormat {
 
   /** Encrypts, in place, a {@code record} from {@link #writeRecord} that {@code keys} cover. */
   static void encryptRecord(LogRecord record, LogKeys keys, long salt) {
-    long keyId = keys.computeId(Field.PAYLOAD, record.position(), record.endPosition());
+    int keyId = keys.computeId(Field.PAYLOAD, record.position(), record.endPosition());
     if (keyId == LogKeys.NO_ID) {
       throw new IllegalStateException("the record at " + record.position() + " has no keys");
     }
@@ -116,7 +117,7 @@ public final class RecordFormat {
     int offset = record.offset();
     int payloadOffset = offset + record.headerSizeBytes();
     int payloadBytes = record.getPayloadSizeBytes();
-    INT_VIEW.set(bytes, record.getMetadataOffset() - KEY_ID_BYTES, (int) keyId);
+    ByteBuffer.wrap(bytes).putChar(record.getMetadataOffset() - KEY_ID_BYTES, (char) keyId);
     record.transformField(keys, Field.METADATA, bytes, record.getMetadataOffset());
     setChecksum(
         bytes,

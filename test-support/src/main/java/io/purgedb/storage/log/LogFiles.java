@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -37,26 +38,39 @@ public final class LogFiles {
       return;
     }
     SegmentDecryptor decryptor = new SegmentDecryptor(encryption, listKeyFiles(files, path));
-    files.keySet().stream()
-        .filter(
-            other ->
-                other.resolveSibling(path.getFileName()).equals(path) && other.compareTo(path) < 0)
-        .filter(SegmentDecryptor::isSegmentFile)
-        .sorted()
+    List<Path> paths =
+        files.keySet().stream()
+            .filter(other -> other.resolveSibling(path.getFileName()).equals(path))
+            .filter(SegmentDecryptor::isSegmentFile)
+            .sorted()
+            .toList();
+    int index = paths.indexOf(path);
+    paths
+        .subList(0, index)
         .forEach(other -> decryptor.listVersions(other, requireNonNull(files.get(other))));
     List<SegmentDecryptor.Version> versions = decryptor.listVersions(path, stored);
     long salt = ByteBuffer.wrap(stored).getLong(2 * Integer.BYTES);
     long formerPosition = ByteBuffer.wrap(stored).getLong(FileHeader.START_POSITION_OFFSET);
     long basePosition = Long.parseLong(path.getFileName().toString(), 0, 16, 16);
     byte[] body = versions.getFirst().bytes();
-    // The file may start within a payload.
+    // The first and the last record of the file may have their headers in its neighbors.
+    byte[] preceding = index == 0 ? new byte[0] : readBody(files, paths.get(index - 1));
+    byte[] following =
+        index + 1 == paths.size() ? new byte[0] : readBody(files, paths.get(index + 1));
+    byte[] range =
+        ByteBuffer.allocate(preceding.length + body.length + following.length)
+            .put(preceding)
+            .put(body)
+            .put(following)
+            .array();
     byte[] metadata = body;
     byte[] payload = findVersion(versions, each -> each.field() == Field.PAYLOAD);
     int payloadOffset = 0;
-    for (int offset = 0; offset < body.length; offset++) {
-      int length = body.length - offset;
+    for (int offset = -preceding.length; offset < body.length; offset++) {
+      int length = body.length + following.length - offset;
       LogRecord record =
-          RecordFormat.parseUnverified(body, offset, length, basePosition + offset, null);
+          RecordFormat.parseUnverified(
+              range, preceding.length + offset, length, basePosition + offset, null);
       if (record != null && record.headerSizeBytes() <= length) {
         boolean isFormer = RecordFormat.wasWrittenAt(record, salt, formerPosition + offset);
         if (isFormer || RecordFormat.hasValidHeader(record, salt)) {
@@ -70,9 +84,17 @@ public final class LogFiles {
           payloadOffset = offset + record.headerSizeBytes();
         }
       }
-      content[FileHeader.SIZE_BYTES + offset] =
-          (offset < payloadOffset ? metadata : payload)[offset];
+      if (offset >= 0) {
+        content[FileHeader.SIZE_BYTES + offset] =
+            (offset < payloadOffset ? metadata : payload)[offset];
+      }
     }
+  }
+
+  private static byte[] readBody(Map<Path, byte[]> files, Path path) {
+    byte[] stored = requireNonNull(files.get(path));
+    return Arrays.copyOfRange(
+        stored, Math.min(FileHeader.SIZE_BYTES, stored.length), stored.length);
   }
 
   /** Returns the first version whose keystream meets {@code condition}, or the stored bytes. */
