@@ -33,8 +33,12 @@ public final class SegmentDecryptor {
   /** {@code keyFileContents} are those of the log's {@link LogKeyFile#listPaths} that exist. */
   public SegmentDecryptor(DirectoryEncryption encryption, List<byte[]> keyFileContents)
       throws IOException {
-    for (ByteBuffer content : keyFileContents.stream().map(ByteBuffer::wrap).distinct().toList()) {
-      keyFiles.add(LogKeyFile.parseKeys(content.array(), encryption));
+    byte[] previous = {};
+    for (byte[] content : keyFileContents) {
+      if (!Arrays.equals(content, previous)) {
+        keyFiles.add(LogKeyFile.parseKeys(content, encryption));
+      }
+      previous = content;
     }
   }
 
