@@ -51,7 +51,7 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [J17](bugs/J17-access-log-queue-is-unbounded.md) | An unwritable access log fills the heap | **fixed** | `AccessLogWriterTest.unwritableLogDropsTheEntriesAboveItsBoundAndAddsAGap` |
 | [K23](bugs/K23-connections-purge-audit-and-logout.md) | Several accounts take all connections | **fixed** | `ConnectionTableTest.severalAccountsTogetherExcludeNoOther` |
 | [G11](fair-shares.md) | A user has a fair share in each database | **speed** | |
-| [J18](bugs/leases-after-suspend.md) | A pause that the clocks miss extends a lease | **open** ([argument rejected](#rejected-arguments)) | `StaleCacheTest.expectedFailureLeaseExpiresDuringAPauseThatTheClockOmits`† |
+| [J18](bugs/leases-after-suspend.md) | A pause that the clocks miss extends a lease | fixed for `_security` in 0.7.0; **open** for users | `LeaseFenceTest`, `FencedResponseTest`, `AuthorizerTest.expectedFailureChangedUserIsRefusedAfterAPauseThatTheClockOmits`† |
 | [J19](bugs/R15-pouchdb-views-keep-purged-rows.md) | PouchDB keeps purged ids and bodies | **fixed** with `indexeddb` | `pouchdb-purges.test.js`: "retains no purged id or key in its views and its log of purges" |
 | [J20](bugs/C12-searches-collapse-in-overload.md) | Global searches collapse in an overload | **open** during a heal; otherwise fixed | `QueryOverloadTest.expectedFailureOverloadDuringAHealCostsOnlyTheCapacityOfThatZone`†, `overloadCostsOnlyTheExcess` |
 | [J21](bugs/C1-order-stays-saved-after-reshard.md) | Orders stay `saved` after a restore and a `reshard` | **fixed** | `SplitPartitionRuleTest.ordersStandAndFinishAfterARestoreAndARecreation` |
@@ -110,7 +110,7 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [K5, K6, N381, N331, N9](rollback-witnesses.md) | Each lost its expected failure | **no fix possible**, as above; all but N9 have one again |  |
 | [P83, N316](overlapping-requests.md) | A creation that overlaps a purge gets 201 | **no fix possible** | `StalledUploadTest.creationThatOverlapsAPurgeFollowsIt`, `pipelinedCreationThatOverlapsAPurgeFollowsIt` |
 | [K11](bugs/K11-expired-copy-serves.md) | An expired copy serves after a round with one peer | **no defect** | `CheckpointTest.copyThatBothPeersExpiredServesEverySavedChangeAfterARoundWithOne` |
-| [J35](bugs/leases-after-suspend.md) | Revocation and fencing depend on clocks | **open** ([argument rejected](#rejected-arguments)) | `StaleCacheTest.expectedFailureLeaseExpiresDuringAPauseThatTheClockOmits`† |
+| [J35](bugs/leases-after-suspend.md) | Revocation and fencing depend on clocks | fixed for `_security` in 0.7.0; **open** for users | `LeaseFenceTest`, `FencedResponseTest`, `AuthorizerTest.expectedFailureChangedUserIsRefusedAfterAPauseThatTheClockOmits`† |
 | [K20](bugs/K20-find-misses-or-repeats-document.md) | `_find` misses or repeats a moved document between pages | **no fix possible** | `FindPagingTest.matchThatKeepsItsSortKeyIsReturnedExactlyOnce` |
 | [N64](bugs/N64-purge-sequence-decreases-after-failover.md) | `purge_seq` has no order | **no defect**, because the value is opaque in CouchDB too | `ChangeFeedTest.purgeTokenDoesNotRepeatAfterAReboot` |
 | [J36](bugs/K20-find-misses-or-repeats-document.md) | An update moves a search hit across a bookmark | **no fix possible** | `RankedSearchTest.pagesVisitEachUnchangedMatchOnceWhileTheStatisticsChange` |

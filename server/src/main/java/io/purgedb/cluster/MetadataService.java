@@ -1,5 +1,6 @@
 package io.purgedb.cluster;
 
+import io.purgedb.transport.LeaseFence;
 import io.purgedb.model.DatabaseException;
 import java.time.Duration;
 import java.util.Optional;
@@ -34,6 +35,9 @@ public interface MetadataService {
    * deleted only if its id is at most the state's version.
    */
   ClusterMetadata getCurrent();
+
+  /** Returns the fence that all loops of this node share. */
+  LeaseFence getLeaseFence();
 
   /**
    * Calls {@code listener} with the current state during this call, and later with newer states in

@@ -1,5 +1,6 @@
 package io.purgedb.cluster;
 
+import io.purgedb.transport.LeaseFence;
 import io.purgedb.cluster.LeaderProtocol.KnownState;
 import io.purgedb.cluster.LeaderProtocol.ProposalRequest;
 import io.purgedb.cluster.LeaderProtocol.Reply;
@@ -58,7 +59,7 @@ public final class RaftMetadataService implements MetadataService {
   private final DivergedNodes divergedNodes;
   private final LossAcceptance lossAcceptance;
 
-  private final Revocations revocations = new Revocations();
+  private final Revocations revocations;
   private final FenceTimers fenceTimers;
   private final FeatureLevelService featureLevels;
   private final FeatureLevelMigration levelMigration;
@@ -140,6 +141,9 @@ public final class RaftMetadataService implements MetadataService {
         new VoterHost(loop, rpc, fileSystem, directory, machineToken, new VoterMembership());
     voterReplacement = new VoterReplacement(loop, rpc.getLocalNodeId(), this, distributor);
     ClusterMetadata cached = cache.getCurrent();
+    revocations = new Revocations(rpc.getLeaseFence(), distributor::broadcastState);
+    // The fence is not stored, and an earlier process may have confirmed any up to this version.
+    revocations.raiseFence(cached);
     String clusterId = HexFormat.of().formatHex(createRandomBytes(CLUSTER_ID_BYTES));
     ClusterMetadata newClusterState =
         MetadataRules.createFirstVersion(clusterId, nodes, FeatureLevels.SUPPORTED.max());
@@ -185,6 +189,11 @@ public final class RaftMetadataService implements MetadataService {
   @Override
   public ClusterMetadata getCurrent() {
     return cache.getCurrent();
+  }
+
+  @Override
+  public LeaseFence getLeaseFence() {
+    return rpc.getLeaseFence();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.purgedb.cluster;
 
+import java.util.function.Supplier;
+import io.purgedb.model.FeatureLevels;
+import io.purgedb.transport.LeaseFence;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import java.util.HashSet;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Delays the result of a command that withdraws access to a database or changes its indexes, until
  * no node can answer from an older cache. The nodes that confirm the new state must intersect every
  * quorum of {@link MetadataService#readFromQuorum} and of each shard, and older leases must expire.
+ * If a node is missing, they also confirm a {@link LeaseFence}, in case its clock omits a pause.
  *
  * <p>A repeated command waits again, so its target must outlast it. A database is therefore closed
  * by one command and dropped by another, which waits for that revocation <em>before</em> its
@@ -29,7 +33,20 @@ public final class Revocations {
   /** The departed nodes whose leases are known to have expired. They get no further one. */
   private final Set<Integer> expiredNodeIds = new HashSet<>();
 
-  Revocations() {}
+  private final LeaseFence fence;
+  private final Supplier<CompletableFuture<Set<Integer>>> broadcastState;
+
+  /** {@code broadcastState} calls every node, and returns those that answered. */
+  Revocations(LeaseFence fence, Supplier<CompletableFuture<Set<Integer>>> broadcastState) {
+    this.fence = fence;
+    this.broadcastState = broadcastState;
+  }
+
+  void raiseFence(ClusterMetadata state) {
+    if (state.version() > 0 && state.hasFeatureLevel(FeatureLevels.LEVEL_7)) {
+      fence.raiseTo(state.version());
+    }
+  }
 
   /**
    * Completes once {@code command} is in effect for every request, or fails with status 503.
@@ -62,26 +79,38 @@ public final class Revocations {
       ClusterMetadata previous,
       ClusterMetadata state,
       Set<Integer> answeredIds) {
-    Set<Integer> confirmedIds = new HashSet<>(answeredIds);
-    confirmedIds.removeIf(id -> UnconfirmedDeclarations.includesNode(state, id));
-    List<Integer> missingIds =
-        state.listRemainingNodeIds().stream().filter(id -> !confirmedIds.contains(id)).toList();
-    if (missingIds.isEmpty()) {
+    if (listMissingIds(databases, previous, state, answeredIds).isEmpty()) {
       // A departed node confirms nothing, and may hold a lease from before its removal.
       Set<Integer> departedIds = state.listDepartedNodeIds();
       return expiredNodeIds.containsAll(departedIds)
           ? CompletableFuture.completedFuture(null)
           : loop.delay(DELAY_NANOS).thenRun(() -> expiredNodeIds.addAll(departedIds));
     }
-    if (state.hasVoterMajority(missingIds::contains)
-        || !databases.stream()
-            .allMatch(database -> isConfirmed(database, previous, state, confirmedIds))) {
-      return CompletableFuture.failedFuture(
-          DatabaseException.createUnavailable(
-              "The change is committed, but the nodes %s may be in a quorum that has not confirmed it."
-                  .formatted(missingIds)));
+    raiseFence(state);
+    return broadcastState.get()
+        .thenAccept(fencedIds -> listMissingIds(databases, previous, state, fencedIds))
+        .thenCombine(loop.delay(DELAY_NANOS), (_, _) -> null);
+  }
+
+  /** Returns the nodes that have not confirmed. Throws status 503 if they may form a quorum. */
+  private static List<Integer> listMissingIds(
+      List<DatabaseInfo> databases,
+      ClusterMetadata previous,
+      ClusterMetadata state,
+      Set<Integer> answeredIds) {
+    Set<Integer> confirmedIds = new HashSet<>(answeredIds);
+    confirmedIds.removeIf(id -> UnconfirmedDeclarations.includesNode(state, id));
+    List<Integer> missingIds =
+        state.listRemainingNodeIds().stream().filter(id -> !confirmedIds.contains(id)).toList();
+    if (!missingIds.isEmpty()
+        && (state.hasVoterMajority(missingIds::contains)
+            || !databases.stream()
+                .allMatch(database -> isConfirmed(database, previous, state, confirmedIds)))) {
+      throw DatabaseException.createUnavailable(
+          "The change is committed, but the nodes %s may be in a quorum that has not confirmed it."
+              .formatted(missingIds));
     }
-    return loop.delay(DELAY_NANOS);
+    return missingIds;
   }
 
   private static boolean isConfirmed(

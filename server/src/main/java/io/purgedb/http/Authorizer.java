@@ -2,6 +2,7 @@ package io.purgedb.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Objects;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
@@ -87,6 +88,7 @@ public final class Authorizer {
     cors.checkRequestOrigin(request);
     Route route = routes.find(request.getMethod(), request.getSegments());
     request.route = route;
+    request.authorizer = this;
     return route.access() == Access.PUBLIC
         ? completedFuture(route)
         : authenticateRequest(request).thenCompose(caller -> admitCaller(caller, route, request));
@@ -171,6 +173,7 @@ public final class Authorizer {
       return completedFuture(null);
     }
     DatabaseInfo admitted = request.database;
+    long fenceVersion = metadata.getLeaseFence().getVersion();
     return (admitted != null ? leases.awaitLease(admitted) : awaitSessionLease(request.caller))
         .thenCompose(_ -> authenticator.refreshCaller(request.caller))
         .thenAccept(
@@ -180,7 +183,19 @@ public final class Authorizer {
               if (current != null && passesRightsToFunction(route, request)) {
                 checkUnchangedRights(request, caller, current);
               }
+              if (current != null) {
+                request.fenceVersion = fenceVersion;
+              }
             });
+  }
+
+  /**
+   * Returns whether a response needs {@link #recheckAccess}. A control request asks no quorum of
+   * the copies, and may itself be the revocation.
+   */
+  boolean isFenced(Request request) {
+    return metadata.getLeaseFence().isAbove(request.fenceVersion)
+        && Objects.requireNonNull(request.route).workClass() != WorkClass.CONTROL;
   }
 
   private static boolean passesRightsToFunction(Route route, Request request) {
@@ -278,6 +293,7 @@ public final class Authorizer {
       return completedFuture(routes.find(request.getMethod(), Uris.splitPath(OWN_USER_PATTERN)));
     }
     DatabaseInfo cached = findServingDatabase(metadata.getCurrent(), name);
+    request.fenceVersion = metadata.getLeaseFence().getVersion();
     // A refusal needs current metadata too, because the cache may lack a grant.
     CompletableFuture<ClusterMetadata> confirmedState;
     if (cached == null && caller.account() != null) {

@@ -450,7 +450,6 @@ final class Exchange {
     if (maxStreamedBytes > 0) {
       StreamedBody body = new StreamedBody(maxStreamedBytes, connection, getWorkClass());
       request.bodySource = server.authorizer.guardStream(route, request, body);
-      request.accessCheck = () -> server.authorizer.recheckAccess(route, request);
       receiver = body;
     } else {
       receiver =
@@ -484,7 +483,23 @@ final class Exchange {
     } catch (RuntimeException | VirtualMachineError failure) {
       result = CompletableFuture.failedFuture(failure);
     }
-    continueOnLoop(result, this::finishHandler);
+    continueOnLoop(result, this::confirmOutcome);
+  }
+
+  /** The handler's messages may have shown that the lease of its admission was void. */
+  private void confirmOutcome(Response response, @Nullable Throwable failure) {
+    if (!server.authorizer.isFenced(Objects.requireNonNull(request))) {
+      finishHandler(response, failure);
+    } else {
+      continueOnLoop(
+          request.recheckAccess(),
+          (_, refusal) -> {
+            if (refusal != null && failure == null && response.source != null) {
+              response.source.close();
+            }
+            finishHandler(response, refusal == null ? failure : Failures.createLostAccessError());
+          });
+    }
   }
 
   private void finishHandler(Response response, @Nullable Throwable failure) {

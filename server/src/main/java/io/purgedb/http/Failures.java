@@ -60,4 +60,10 @@ public final class Failures {
   static DatabaseException createOverloadError() {
     return DatabaseException.createUnavailable("The node is overloaded. Nothing was stored.");
   }
+
+  /** A 4xx status would promise that the request has stored nothing. */
+  static DatabaseException createLostAccessError() {
+    return DatabaseException.createUnavailable(
+        "The caller's rights could not be confirmed at the end of the request.");
+  }
 }

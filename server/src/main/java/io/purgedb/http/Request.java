@@ -1,5 +1,7 @@
 package io.purgedb.http;
 
+import io.purgedb.coordinator.document.AccessGrant;
+import io.purgedb.transport.LeaseFence;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -50,13 +52,16 @@ public final class Request {
   @Nullable DatabaseInfo namedDatabase;
 
   @Nullable BodySource bodySource;
-  @Nullable Supplier<CompletableFuture<Void>> accessCheck;
+  @Nullable Authorizer authorizer;
   @Nullable RequestResources resources;
   byte[] body = NO_BYTES;
   @Nullable Client client;
   Caller caller = Caller.ANONYMOUS;
   boolean isAdmin;
   boolean isRefusedByLog;
+
+  /** The lease fence that the node knew before the latest check of the caller's rights. */
+  volatile long fenceVersion = LeaseFence.UNCHECKED;
 
   volatile boolean isAborted;
   volatile boolean isBoundToRights;
@@ -125,9 +130,10 @@ public final class Request {
 
   public EditCaller getEditCaller() {
     Account account = caller.account();
+    AccessGrant grant = new AccessGrant(() -> fenceVersion, this::recheckAccess);
     return account == null
-        ? new EditCaller(null, List.of(), isAdmin)
-        : new EditCaller(account.name(), account.roles(), isAdmin);
+        ? new EditCaller(null, List.of(), isAdmin, grant)
+        : new EditCaller(account.name(), account.roles(), isAdmin, grant);
   }
 
   /**
@@ -224,9 +230,9 @@ public final class Request {
     return Objects.requireNonNull(bodySource, "the route does not stream its body");
   }
 
-  /** Fails if the caller of a request with a streamed body has lost access. */
+  /** Fails if the caller has lost access. */
   public CompletableFuture<Void> recheckAccess() {
-    return Objects.requireNonNull(accessCheck, "the route does not stream its body").get();
+    return Objects.requireNonNull(authorizer).recheckAccess(Objects.requireNonNull(route), this);
   }
 
   /** Returns the body as a tree, after {@link #requireJsonContentType}. Not for documents. */

@@ -149,6 +149,7 @@ public final class Worker {
     encryption.storeKey();
     ReplacedDirectory.checkDirectoryId(store, fileSystem.openMarker(directory), directoryId);
     rpc = new Rpc(loop, network, workerIndex, workerCount);
+    rpc.setLeaseFence(metadataService.getLeaseFence());
     indexManager =
         new IndexManager(
             loop, encryption.wrapFileSystem(fileSystem), indexDirectory, config.index());

@@ -14,7 +14,8 @@ import java.util.function.Consumer;
  * worker count and its body, a response its body, and a failure its status, error and reason. Two
  * notices without a body, a probe and its echo control the {@link CallTimeout} of a call with a
  * large message. A caller may send a cancellation without a body, and receive a backlog notice,
- * whose body is a method id.
+ * whose body is a method id. If the kind has {@link #FENCE_FLAG}, the sender's {@link LeaseFence}
+ * follows the call id.
  */
 final class MessageSender {
   static final int REQUEST = 0;
@@ -29,6 +30,7 @@ final class MessageSender {
   static final int TRANSFER_ECHO = 9;
   static final int CANCELLATION = 10;
   static final int BACKLOG_NOTICE = 11;
+  static final int FENCE_FLAG = 0x40;
 
   static final Codec<DatabaseException> FAILURE_CODEC =
       new Codec<>(
@@ -47,6 +49,7 @@ final class MessageSender {
   private static final Codec<Object> NO_BODY_CODEC = Codec.createForConstant(NO_BODY);
 
   final MessageCounters counters = new MessageCounters();
+  LeaseFence leaseFence = new LeaseFence();
 
   private final Network network;
   private final int workerCount;
@@ -142,7 +145,12 @@ final class MessageSender {
 
   private void encodeMessage(ByteBuf buffer) {
     int startIndex = buffer.writerIndex();
-    buffer.writeByte(kind).writeLong(callId);
+    long fenceVersion = kind <= FAILURE ? leaseFence.getVersion() : 0;
+    if (fenceVersion == 0) {
+      buffer.writeByte(kind).writeLong(callId);
+    } else {
+      Encoding.writeVarLong(buffer.writeByte(kind | FENCE_FLAG).writeLong(callId), fenceVersion);
+    }
     if (kind == REQUEST) {
       buffer
           .writeByte(methodId)

@@ -8,6 +8,7 @@ import static io.purgedb.transport.MessageSender.REQUEST;
 import static io.purgedb.transport.MessageSender.TRANSFER_ECHO;
 import static io.purgedb.transport.MessageSender.TRANSFER_PROBE;
 
+import io.purgedb.model.Encoding;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Callback;
@@ -119,6 +120,15 @@ public final class Rpc implements Network.Listener {
     return backlogs.queryQueue;
   }
 
+  public LeaseFence getLeaseFence() {
+    return sender.leaseFence;
+  }
+
+  /** Shares the fence of the node. Call it before the first message. */
+  public void setLeaseFence(LeaseFence leaseFence) {
+    sender.leaseFence = leaseFence;
+  }
+
   public MessageCounters getCounters() {
     return sender.counters;
   }
@@ -212,6 +222,10 @@ public final class Rpc implements Network.Listener {
     boolean isLarge = message.readableBytes() >= Network.LARGE_MESSAGE_BYTES;
     int kind = message.markReaderIndex().readByte();
     long callId = message.readLong();
+    if ((kind & MessageSender.FENCE_FLAG) != 0) {
+      kind &= ~MessageSender.FENCE_FLAG;
+      sender.leaseFence.raiseTo(Encoding.readVarLong(message));
+    }
     boolean isFromCaller =
         kind == REQUEST || kind == PING || kind == TRANSFER_PROBE || kind == CANCELLATION;
     if (!isFromCaller && getCallerIndex(callId) != workerIndex) {

@@ -213,7 +213,9 @@ final class LostDiskTest {
    * Returns whether {@code message} is a ping, or requests an image or a cache; see {@code Rpc}.
    */
   private static boolean isQuery(byte[] message) {
-    return message[0] == 4 || (message[0] == 0 && (message[9] == 65 || message[9] == 67));
+    // A lease fence below 128 takes one byte before the method id.
+    int methodId = message[0] == 0 ? message[9] : message[0] == 0x40 ? message[10] : -1;
+    return message[0] == 4 || methodId == 65 || methodId == 67;
   }
 
   /** Leaves node 1 stopped, and node 2 on a new directory that cannot reach node 3. */

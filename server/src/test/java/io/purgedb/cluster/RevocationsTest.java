@@ -4,6 +4,8 @@ import static io.purgedb.cluster.SimulatedMetadataGroup.assertUnavailable;
 import static io.purgedb.cluster.SimulatedMetadataGroup.startGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
+import io.purgedb.transport.LeaseFence;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -93,7 +95,7 @@ final class RevocationsTest {
       DatabaseInfo current,
       Set<Integer> confirmedIds) {
     group.scheduler.await(
-        new Revocations()
+        new Revocations(new LeaseFence(), () -> CompletableFuture.completedFuture(confirmedIds))
             .awaitEffect(
                 group.scheduler.createProcess("submitter").createLoop(),
                 command,

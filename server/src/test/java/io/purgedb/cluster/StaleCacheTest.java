@@ -4,10 +4,15 @@ import static io.purgedb.cluster.SimulatedMetadataGroup.assertUnavailable;
 import static io.purgedb.cluster.SimulatedMetadataGroup.startGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
+import java.nio.ByteBuffer;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
+import io.purgedb.transport.Method;
+import io.purgedb.transport.Rpc;
 import io.purgedb.cluster.MetadataCommand.DeleteDatabase;
 import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
 import io.purgedb.http.auth.AccessLeases;
-import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
@@ -91,7 +96,7 @@ final class StaleCacheTest {
   }
 
   @Test
-  void expectedFailureLeaseExpiresDuringAPauseThatTheClockOmits() {
+  void firstResponseOfAPeerVoidsALeaseThatOutlastedAPauseWhichTheClockOmits() {
     DatabaseInfo database = createDatabaseOnTheNonVoters();
     AtomicLong pauseNanos = new AtomicLong();
     AccessLeases leases =
@@ -107,8 +112,49 @@ final class StaleCacheTest {
 
     assertThat(getSecurity(0)).isEqualTo(REVOKED);
     assertThat(getSecurity(5)).isNull();
-    KnownBugs.expectFailure(
-        "J18", () -> assertUnavailable(() -> group.scheduler.await(leases.awaitLease(database))));
+    callPeerWithoutMetadata(5, 4);
+
+    assertThat(getSecurity(5)).isNull();
+    assertUnavailable(() -> group.scheduler.await(leases.awaitLease(database)));
+  }
+
+  @Test
+  void restartedHolderStillVoidsTheLeaseOfANodeThatMissedARevocation() {
+    DatabaseInfo database = createDatabaseOnTheNonVoters();
+    AccessLeases leases = new AccessLeases(group.services[5], () -> 0);
+    group.scheduler.await(leases.awaitLease(database));
+    group.network.isolate(5);
+    group.submit(0, createRevocation(database));
+    IntStream.range(0, 5).forEach(group::killNode);
+    group.startNode(4);
+
+    callPeerWithoutMetadata(5, 4);
+
+    assertUnavailable(() -> group.scheduler.await(leases.awaitLease(database)));
+  }
+
+  @Test
+  void revocationThatAllNodesConfirmRaisesNoFence() {
+    group.submit(0, createRevocation(createDatabaseOnTheNonVoters()));
+
+    assertThat(group.services).allMatch(service -> service.getLeaseFence().getVersion() == 0);
+  }
+
+  /** Delivers one call, as a quorum read does, and no message of the metadata service. */
+  private void callPeerWithoutMetadata(int nodeId, int peerId) {
+    Method<Long, Long> method = new Method<>(MethodId.FORWARD_READ, Codec.LONG, Codec.LONG);
+    getRpc(peerId).register(method, CompletableFuture::completedFuture);
+    long marker = 0x1234_5678_9ABC_DEF0L;
+    group.network.setFilter(
+        (_, _, message) ->
+            message.length > 2 * Long.BYTES
+                && ByteBuffer.wrap(message).getLong(message.length - Long.BYTES) == marker);
+    group.network.heal();
+    group.scheduler.await(getRpc(nodeId).call(peerId, method, marker, 1_000_000_000));
+  }
+
+  private Rpc getRpc(int nodeId) {
+    return ((RaftMetadataService) group.services[nodeId]).getRpc();
   }
 
   @Test
@@ -202,7 +248,7 @@ final class StaleCacheTest {
     group.network.setFilter(
         (sourceId, targetId, message) ->
             (sourceId < 4) == (targetId < 4)
-                || (Math.min(sourceId, targetId) == reachableId && message[0] >= 4));
+                || (Math.min(sourceId, targetId) == reachableId && (message[0] & 0xF) >= 4));
     group.submit(0, new MetadataCommand.ChangeNodes(List.of(), List.of(4, 5), true));
     group.scheduler.runFor(Duration.ofSeconds(5));
     assertThat(group.services[5].listFencedNodeIds()).isEmpty();

@@ -5,6 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.http.auth.Caller;
+import io.purgedb.testing.KnownBugs;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -104,6 +107,30 @@ final class AuthorizerTest {
     Client client = new Client(InetAddress.getLoopbackAddress());
     assertThat(authenticator.authenticatePassword(client, "", "ann", "p").join().account().name())
         .isEqualTo("ann");
+  }
+
+  @Test
+  void expectedFailureChangedUserIsRefusedAfterAPauseThatTheClockOmits() {
+    DatabaseInfo users = metadata.createDatabase("_users", 1);
+    DocumentService writer = TestPipelines.bindStage(documents, new UserWriter(1, Runnable::run));
+    String body = "{\"type\":\"user\",\"name\":\"ann\",\"password\":\"p\",\"roles\":[]}";
+    Content content = new Content(false, body.getBytes(UTF_8), new byte[0]);
+    byte[] id = UserDocuments.encodeId("ann");
+    writer.edit(users, new Edit.Update(id, null, content)).join();
+    Authenticator pausedAuthenticator =
+        new Authenticator(
+            List.of(admin),
+            null,
+            new UserDirectory(metadata, documents, () -> 0),
+            new SessionCookies("secret", false, false, () -> time),
+            new HashQueue());
+    Client client = new Client(InetAddress.getLoopbackAddress());
+    Caller caller = pausedAuthenticator.authenticatePassword(client, "", "ann", "p").join();
+
+    writer.edit(users, new Edit.PurgeAll(id)).join();
+
+    Caller refreshedCaller = pausedAuthenticator.refreshCaller(caller).join();
+    KnownBugs.expectFailure("J18", () -> assertThat(refreshedCaller.account()).isNull());
   }
 
   @Test

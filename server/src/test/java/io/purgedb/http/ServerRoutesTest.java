@@ -2,6 +2,7 @@ package io.purgedb.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.transport.LeaseFence;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
@@ -36,6 +37,7 @@ final class ServerRoutesTest {
 
   /** Caches the state that the cluster had before any database was created, until a quorum read. */
   private final class StaleMetadataService implements MetadataService {
+  private final LeaseFence leaseFence = new LeaseFence();
     private volatile ClusterMetadata cachedState = cluster.getCurrent();
 
     @Override
@@ -58,8 +60,13 @@ final class ServerRoutesTest {
       return CompletableFuture.completedFuture(false);
     }
 
-    @Override
-    public ClusterMetadata getCurrent() {
+  @Override
+  public LeaseFence getLeaseFence() {
+    return leaseFence;
+  }
+
+  @Override
+  public ClusterMetadata getCurrent() {
       return cachedState;
     }
 

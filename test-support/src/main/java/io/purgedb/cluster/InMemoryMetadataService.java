@@ -2,6 +2,7 @@ package io.purgedb.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.purgedb.transport.LeaseFence;
 import io.purgedb.cluster.lifecycle.DatabaseLifecycle;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.cluster.lifecycle.RestorePhase;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
  * listeners on the submitting thread. All nodes of a test may share one instance.
  */
 public final class InMemoryMetadataService implements MetadataService {
+  private final LeaseFence leaseFence = new LeaseFence();
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(0);
   private volatile ClusterMetadata state;
@@ -122,6 +124,11 @@ public final class InMemoryMetadataService implements MetadataService {
   @Override
   public CompletableFuture<Boolean> declareLost(int nodeId) {
     return CompletableFuture.completedFuture(false);
+  }
+
+  @Override
+  public LeaseFence getLeaseFence() {
+    return leaseFence;
   }
 
   @Override

@@ -85,6 +85,11 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
 
   @Override
   public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+    return edit(database, edit, AccessGrant.INTERNAL);
+  }
+
+  @Override
+  public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit, AccessGrant grant) {
     if (database.isPartitioned()
         && (edit instanceof Edit.Update || edit instanceof Edit.Replicate)
         && !Partition.isValidDocumentId(edit.id())) {
@@ -105,7 +110,7 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
                     routing,
                     key,
                     edit,
-                    database.getHolds().getVersion())
+                    database.getHolds().getVersion(), grant)
                 .start());
   }
 

@@ -31,4 +31,9 @@ public interface DocumentService {
    * second after the first completes. A batch should keep at most a few hundred edits in flight.
    */
   CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit);
+
+  /** As the other overload. The copies store {@code edit} only while {@code grant} is current. */
+  default CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit, AccessGrant grant) {
+    return edit(database, edit);
+  }
 }

@@ -12,8 +12,13 @@ import tools.jackson.databind.node.ObjectNode;
  * @param name null for an anonymous caller
  * @param isAdmin whether it administers the edited database
  */
-public record EditCaller(@Nullable String name, List<String> roles, boolean isAdmin) {
+public record EditCaller(@Nullable String name, List<String> roles, boolean isAdmin, AccessGrant grant) {
   public static final EditCaller UNNAMED_ADMIN = new EditCaller(null, List.of(), true);
+
+  /** Creates a caller whose rights depend on no lease. */
+  public EditCaller(@Nullable String name, List<String> roles, boolean isAdmin) {
+    this(name, roles, isAdmin, AccessGrant.INTERNAL);
+  }
 
   /** Returns CouchDB's {@code userCtx}. */
   public ObjectNode createUserContext(DatabaseInfo database) {

@@ -30,7 +30,7 @@ public record EditChain(
             context, edit, new EditChain(context, stages, index + 1, documents));
       }
     }
-    return documents.edit(database, edit);
+    return documents.edit(database, edit, context.caller().grant());
   }
 
   /** Runs {@link EditStage#checkUpload} of each remaining stage. */

@@ -29,6 +29,7 @@ final class EditForwarding implements PeerHealth.Watcher {
   private final DocumentKey key;
   private final long requestId;
   private final long holdVersion;
+  private final AccessGrant grant;
   private final long startNanos;
   private final CompletableFuture<EditResult> result = new CompletableFuture<>();
   private Edit edit;
@@ -44,6 +45,9 @@ final class EditForwarding implements PeerHealth.Watcher {
   /** One bit for each copy index that failed since the last backoff. */
   private int failedCopies;
 
+  /** That of the attempt in flight. */
+  private long fenceVersion;
+
   private boolean isWatched;
   private long lastResponsiveNanos;
 
@@ -54,7 +58,8 @@ final class EditForwarding implements PeerHealth.Watcher {
       WriteRouting routing,
       DocumentKey key,
       Edit edit,
-      long holdVersion) {
+      long holdVersion, AccessGrant grant) {
+    this.grant = context.hasLevel7() ? grant : AccessGrant.INTERNAL;
     this.context = context;
     this.reader = reader;
     this.replicaSet = replicaSet;
@@ -107,6 +112,11 @@ final class EditForwarding implements PeerHealth.Watcher {
       bypassTarget(Refusals.createUnresponsive(nodeId));
       return;
     }
+    fenceVersion = grant.getFenceVersion().getAsLong();
+    if (isFenced()) {
+      repeatAccessCheck(attempt, copyIndex);
+      return;
+    }
     boolean isRemote = nodeId != context.rpc().getLocalNodeId();
     long requestNanos = attempt == 1 ? startNanos : context.loop().getNanos();
     if (isRemote) {
@@ -118,7 +128,7 @@ final class EditForwarding implements PeerHealth.Watcher {
     }
     EditProtocol.Request request =
         new EditProtocol.Request(
-            replicaSet.getShard(), key, edit, requestId, assumption, mayBeStored, holdVersion);
+            replicaSet.getShard(), key, edit, requestId, assumption, mayBeStored, holdVersion, fenceVersion);
     context.handleOutcome(
         context.rpc().call(nodeId, EditProtocol.EDIT, request, TIMEOUT_NANOS),
         response -> {
@@ -129,6 +139,26 @@ final class EditForwarding implements PeerHealth.Watcher {
           receiveResponse(attempt, response);
         },
         error -> receiveError(attempt, error));
+  }
+
+  private boolean isFenced() {
+    return context.rpc().getLeaseFence().isAbove(fenceVersion);
+  }
+
+  private void repeatAccessCheck(int attempt, int copyIndex) {
+    context.handleOutcome(
+        grant.repeatCheck().get().whenCompleteAsync((_, _) -> {}, context.loop()),
+        _ -> {
+          if (isCurrentAttempt(attempt)) {
+            sendTo(copyIndex);
+          }
+        },
+        error ->
+            result.completeExceptionally(
+                mayBeStored
+                    ? DatabaseException.createUnavailable(
+                        "The outcome of the request is unknown. " + error.getReason())
+                    : error));
   }
 
   private void receiveResponse(int attempt, EditProtocol.Response response) {
@@ -188,7 +218,11 @@ final class EditForwarding implements PeerHealth.Watcher {
       result.completeExceptionally(DatabaseException.createUnavailable(error.getReason()));
     } else {
       mayBeStored |= !Refusals.isDefinite(error);
-      bypassTarget(error);
+      if (isFenced()) {
+        sendTo(targetIndex);
+      } else {
+        bypassTarget(error);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.purgedb.http.auth;
 
+import io.purgedb.transport.LeaseFence;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RestoreRules;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits how long the cached {@code _security} of a database grants access: for one {@link
- * MetadataService#ACCESS_LEASE} from the start of a {@link MetadataService#readFromQuorum}.
- * Thread-safe.
+ * MetadataService#ACCESS_LEASE} from the start of a {@link MetadataService#readFromQuorum}, and
+ * while the cache is not behind the {@link LeaseFence}. Thread-safe.
  */
 public final class AccessLeases {
   private static final long LEASE_NANOS = MetadataService.ACCESS_LEASE.toNanos();
@@ -87,12 +88,17 @@ public final class AccessLeases {
         database == null
             ? absentDatabaseLease
             : leasesByDatabaseId.computeIfAbsent(database.id(), _ -> new Lease(nowNanos));
+    long fenceVersion = metadata.getLeaseFence().getVersion();
+    // A fence from a diverged history may never be reached, so one later read also satisfies it.
+    if (fenceVersion > lease.fenceVersion && fenceVersion > metadata.getCurrent().version()) {
+      return lease.requestRenewal(database, nowNanos, fenceVersion);
+    }
     long ageNanos = nowNanos - lease.startNanos;
     if (ageNanos < LEASE_NANOS / 2) {
       return VALID;
     }
     // Renewing early keeps the requests to an active database from waiting.
-    CompletableFuture<?> renewal = lease.requestRenewal(database, nowNanos);
+    CompletableFuture<?> renewal = lease.requestRenewal(database, nowNanos, 0);
     return ageNanos < LEASE_NANOS ? VALID : renewal;
   }
 
@@ -100,7 +106,11 @@ public final class AccessLeases {
     /** The start of the latest read that succeeded. */
     volatile long startNanos;
 
+    /** The highest fence that was known at the start of a read that succeeded. */
+    volatile long fenceVersion;
+
     private long renewalStartNanos;
+    private long renewalFenceVersion;
     private CompletableFuture<?> renewal = VALID;
 
     /** Creates an expired lease. */
@@ -109,19 +119,23 @@ public final class AccessLeases {
       renewalStartNanos = startNanos;
     }
 
-    /** Returns a read that started less than half a lease before {@code nowNanos}. */
+    /** Returns a read that started less than half a lease before {@code nowNanos}, and after
+     * this node knew {@code minFenceVersion}. */
     synchronized CompletableFuture<?> requestRenewal(
-        @Nullable DatabaseInfo database, long nowNanos) {
-      if (nowNanos - renewalStartNanos >= LEASE_NANOS / 2) {
+        @Nullable DatabaseInfo database, long nowNanos, long minFenceVersion) {
+      if (nowNanos - renewalStartNanos >= LEASE_NANOS / 2 || renewalFenceVersion < minFenceVersion) {
+        long knownFenceVersion = metadata.getLeaseFence().getVersion();
         renewalStartNanos = nowNanos;
+        renewalFenceVersion = knownFenceVersion;
         renewal =
             (database == null ? metadata.readLatest() : metadata.readFromQuorum(database))
-                .thenRun(() -> extendTo(nowNanos));
+                .thenRun(() -> extendTo(nowNanos, knownFenceVersion));
       }
       return renewal;
     }
 
-    private synchronized void extendTo(long readStartNanos) {
+    private synchronized void extendTo(long readStartNanos, long knownFenceVersion) {
+      fenceVersion = Math.max(fenceVersion, knownFenceVersion);
       if (readStartNanos - startNanos > 0) {
         startNanos = readStartNanos;
       }

@@ -28,6 +28,10 @@ public final class Refusals {
     return createCopyUnavailable("The copies hold different states of the document.");
   }
 
+  public static DatabaseException createFenced() {
+    return createCopyUnavailable("The caller's rights were checked before a revocation.");
+  }
+
   public static DatabaseException createRuleMismatch() {
     return createCopyUnavailable("The copies hold different erasure rules.");
   }

@@ -1,5 +1,6 @@
 package io.purgedb.replication.quorum;
 
+import io.purgedb.transport.LeaseFence;
 import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -168,6 +169,8 @@ public final class EditAdmission {
       fail(
           Refusals.createCopyUnavailable(
               "The copy of shard " + request.shard() + " lacks a change of the legal holds."));
+    } else if (context.rpc().getLeaseFence().isAbove(request.fenceVersion())) {
+      fail(Refusals.createFenced());
     } else if (copy.rules.getAdmission().isBlocked(document)) {
       fail(Refusals.createBlocked());
     } else if (!document.hasFullHistory()
@@ -221,7 +224,7 @@ public final class EditAdmission {
                     request.requestId(),
                     markers,
                     markers.applyTo(document))
-                .start(_ -> readQuorum(null));
+                .start(LeaseFence.UNCHECKED, _ -> readQuorum(null));
           }
         },
         this::fail);
@@ -289,7 +292,7 @@ public final class EditAdmission {
     } else if (services.locks().tryLock(request.key(), this::restart)) {
       Proposal proposal =
           new Proposal(services, replicaSet, copy, document, request.requestId(), mutation, next);
-      proposal.start(outcome -> handleOutcome(admitted, proposal, outcome));
+      proposal.start(request.fenceVersion(), outcome -> handleOutcome(admitted, proposal, outcome));
     }
   }
 

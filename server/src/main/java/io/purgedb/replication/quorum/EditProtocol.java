@@ -7,6 +7,7 @@ import static io.purgedb.model.DocumentCodec.writeKey;
 import static io.purgedb.model.DocumentCodec.writeRevisions;
 import static io.purgedb.model.DocumentCodec.writeShard;
 
+import io.purgedb.transport.LeaseFence;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
@@ -30,6 +31,7 @@ public final class EditProtocol {
    *     much later: 0, or a {@link Resend}'s. See {@link io.purgedb.model.EditAssumptions}
    * @param mayBeStored whether an earlier attempt has an unknown outcome
    * @param holdVersion the copy must know the legal holds of at least this version
+   * @param fenceVersion the highest {@link LeaseFence} under which a copy may store the edit
    */
   public record Request(
       ShardId shard,
@@ -38,8 +40,8 @@ public final class EditProtocol {
       long requestId,
       long assumption,
       boolean mayBeStored,
-      long holdVersion) {
-    /** Creates a request for a database that never had a legal hold. */
+      long holdVersion, long fenceVersion) {
+    /** Creates an internal request for a database that never had a legal hold. */
     public Request(
         ShardId shard,
         DocumentKey key,
@@ -47,7 +49,7 @@ public final class EditProtocol {
         long requestId,
         long assumption,
         boolean mayBeStored) {
-      this(shard, key, edit, requestId, assumption, mayBeStored, 0);
+      this(shard, key, edit, requestId, assumption, mayBeStored, 0, LeaseFence.UNCHECKED);
     }
   }
 
@@ -62,6 +64,8 @@ public final class EditProtocol {
 
   private static final int RESEND_TAG = 0;
   private static final int SAVED_TAG = 1;
+  private static final int MAY_BE_STORED_FLAG = 1;
+  private static final int FENCE_FLAG = 2;
 
   public static final Method<Request, Response> EDIT =
       new Method<Request, Response>(
@@ -83,22 +87,27 @@ public final class EditProtocol {
     writeShard(buffer, request.shard());
     writeKey(buffer, request.key());
     EditCodec.writeEdit(buffer, request.edit());
+    boolean hasFence = request.fenceVersion() != LeaseFence.UNCHECKED;
     buffer
         .writeLong(request.requestId())
         .writeLong(request.assumption())
-        .writeBoolean(request.mayBeStored());
+        .writeByte((request.mayBeStored() ? MAY_BE_STORED_FLAG : 0) | (hasFence ? FENCE_FLAG : 0));
     Encoding.writeVarLong(buffer, request.holdVersion());
+    if (hasFence) {
+      Encoding.writeVarLong(buffer, request.fenceVersion());
+    }
   }
 
   private static Request readRequest(ByteBuf buffer) {
-    return new Request(
-        readShard(buffer),
-        readKey(buffer),
-        EditCodec.readEdit(buffer),
-        buffer.readLong(),
-        buffer.readLong(),
-        buffer.readBoolean(),
-        Encoding.readVarLong(buffer));
+    ShardId shard = readShard(buffer);
+    DocumentKey key = readKey(buffer);
+    Edit edit = EditCodec.readEdit(buffer);
+    long requestId = buffer.readLong();
+    long assumption = buffer.readLong();
+    int flags = buffer.readByte();
+    return new Request(shard, key, edit, requestId, assumption, (flags & MAY_BE_STORED_FLAG) != 0,
+        Encoding.readVarLong(buffer),
+        (flags & FENCE_FLAG) != 0 ? Encoding.readVarLong(buffer) : LeaseFence.UNCHECKED);
   }
 
   private static void writeResponse(ByteBuf buffer, Response response) {

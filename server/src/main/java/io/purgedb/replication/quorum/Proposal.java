@@ -98,7 +98,7 @@ final class Proposal implements PeerHealth.Watcher {
   }
 
   /** The caller has locked the key, and has tested the mutation against the rules in this task. */
-  void start(Consumer<Outcome> outcomeConsumer) {
+  void start(long fenceVersion, Consumer<Outcome> outcomeConsumer) {
     onOutcome = outcomeConsumer;
     releaseSpace = services.writer().reserveSpace(nextState);
     if (stamp != 0) {
@@ -119,7 +119,7 @@ final class Proposal implements PeerHealth.Watcher {
 
     ProposeRequest request =
         new ProposeRequest(
-            copy.getShard(), key, previousDigest, testedRuleDigest, requestId, localVote, mutation);
+            copy.getShard(), key, previousDigest, testedRuleDigest, requestId, localVote, mutation, fenceVersion);
     for (PeerLink link : copy.links) {
       if (isPending(link.peerIndex)) {
         services

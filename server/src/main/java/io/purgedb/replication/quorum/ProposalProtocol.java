@@ -5,6 +5,7 @@ import static io.purgedb.model.DocumentCodec.readShard;
 import static io.purgedb.model.DocumentCodec.writeKey;
 import static io.purgedb.model.DocumentCodec.writeShard;
 
+import io.purgedb.transport.LeaseFence;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
@@ -28,6 +29,7 @@ final class ProposalProtocol {
    * Asks a copy to apply {@code mutation} if its state has {@code expectedDigest}.
    *
    * @param ruleDigest identifies the rules against which the proposer tested {@code mutation}
+   * @param fenceVersion see {@link EditProtocol.Request}
    */
   record ProposeRequest(
       ShardId shard,
@@ -36,7 +38,7 @@ final class ProposalProtocol {
       long ruleDigest,
       long requestId,
       Vote proposerVote,
-      Mutation mutation) {}
+      Mutation mutation, long fenceVersion) {}
 
   /** {@code index} identifies {@code request} in its batch, which a relay may split. */
   record Entry(int index, ProposeRequest request) {}
@@ -75,20 +77,28 @@ final class ProposalProtocol {
   private static final int ANSWERED_TAG = 1;
   private static final int FAILED_TAG = 2;
 
+  /** Set in the index of an entry that ends with a fence version. */
+  private static final int FENCE_FLAG = 0x80;
+
   private ProposalProtocol() {}
 
   private static void writeEntry(ByteBuf buffer, Entry entry) {
     ProposeRequest request = entry.request();
-    writeShard(buffer.writeByte(entry.index()), request.shard());
+    boolean hasFence = request.fenceVersion() != LeaseFence.UNCHECKED;
+    writeShard(buffer.writeByte(entry.index() | (hasFence ? FENCE_FLAG : 0)), request.shard());
     writeKey(buffer, request.key());
     Encoding.writeVarLong(buffer.writeLong(request.expectedDigest()), request.ruleDigest());
     Vote.write(buffer.writeLong(request.requestId()), request.proposerVote());
     EditCodec.writeMutation(buffer, request.mutation());
+    if (hasFence) {
+      Encoding.writeVarLong(buffer, request.fenceVersion());
+    }
   }
 
   private static Entry readEntry(ByteBuf buffer) {
+    int indexAndFlag = buffer.readUnsignedByte();
     return new Entry(
-        buffer.readUnsignedByte(),
+        indexAndFlag & ~FENCE_FLAG,
         new ProposeRequest(
             readShard(buffer),
             readKey(buffer),
@@ -96,7 +106,7 @@ final class ProposalProtocol {
             Encoding.readVarLong(buffer),
             buffer.readLong(),
             Vote.read(buffer),
-            EditCodec.readMutation(buffer)));
+            EditCodec.readMutation(buffer), (indexAndFlag & FENCE_FLAG) != 0 ? Encoding.readVarLong(buffer) : LeaseFence.UNCHECKED));
   }
 
   private static void writeOutcome(ByteBuf buffer, Outcome outcome) {

@@ -70,6 +70,9 @@ final class ProposalReplica {
   private void serveProposal(ProposalProtocol.Entry entry, ProposalResponder responder) {
     try {
       gate.checkNotDeleting(entry.request().shard().databaseId());
+      if (context.rpc().getLeaseFence().isAbove(entry.request().fenceVersion())) {
+        throw Refusals.createFenced();
+      }
       ShardCopy copy = copies.getServingCopy(entry.request().shard());
       new ReceivedProposal(copy, entry.index(), entry.request(), responder).loadState();
     } catch (DatabaseException error) {

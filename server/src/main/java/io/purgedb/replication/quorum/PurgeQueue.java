@@ -142,7 +142,8 @@ public final class PurgeQueue {
         first.requestId(),
         first.assumption(),
         first.mayBeStored(),
-        batch.stream().mapToLong(waiter -> waiter.request().holdVersion()).max().orElseThrow());
+        batch.stream().mapToLong(waiter -> waiter.request().holdVersion()).max().orElseThrow(),
+        batch.stream().mapToLong(waiter -> waiter.request().fenceVersion()).min().orElseThrow());
   }
 
   /** Reports each removed leaf to the first request that names it, or else to the first request. */

@@ -1,5 +1,6 @@
 package io.purgedb.simulator.cluster;
 
+import io.purgedb.transport.LeaseFence;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 
 /** One node's view of the metadata group, which can be cut off, skip versions and roll back. */
 public final class CachedMetadata implements MetadataService {
+  private final LeaseFence leaseFence = new LeaseFence();
   private final MetadataService group;
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
   private final Set<Integer> declaredNodeIds = new TreeSet<>();
@@ -51,6 +53,11 @@ public final class CachedMetadata implements MetadataService {
 
   void removeListeners() {
     listeners.clear();
+  }
+
+  @Override
+  public LeaseFence getLeaseFence() {
+    return leaseFence;
   }
 
   @Override

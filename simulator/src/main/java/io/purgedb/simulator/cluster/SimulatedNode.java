@@ -259,7 +259,11 @@ public final class SimulatedNode {
 
   /** Returns the service that clients use, whose edits pass through the {@link EditPipeline}. */
   public DocumentService getClientDocuments() {
-    return pipeline.bindCaller(EditCaller.UNNAMED_ADMIN);
+    return getClientDocuments(EditCaller.UNNAMED_ADMIN);
+  }
+
+  public DocumentService getClientDocuments(EditCaller caller) {
+    return pipeline.bindCaller(caller);
   }
 
   /** Returns the service for the server's own edits. */
