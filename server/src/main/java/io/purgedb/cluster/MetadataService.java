@@ -1,7 +1,7 @@
 package io.purgedb.cluster;
 
-import io.purgedb.transport.LeaseFence;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.transport.LeaseFence;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;

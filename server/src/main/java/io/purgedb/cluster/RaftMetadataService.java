@@ -1,6 +1,5 @@
 package io.purgedb.cluster;
 
-import io.purgedb.transport.LeaseFence;
 import io.purgedb.cluster.LeaderProtocol.KnownState;
 import io.purgedb.cluster.LeaderProtocol.ProposalRequest;
 import io.purgedb.cluster.LeaderProtocol.Reply;
@@ -14,6 +13,7 @@ import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.SingleFlight;
 import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.transport.LeaseFence;
 import io.purgedb.transport.Network;
 import io.purgedb.transport.Rpc;
 import java.io.IOException;

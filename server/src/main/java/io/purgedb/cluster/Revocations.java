@@ -1,15 +1,15 @@
 package io.purgedb.cluster;
 
-import java.util.function.Supplier;
-import io.purgedb.model.FeatureLevels;
-import io.purgedb.transport.LeaseFence;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.transport.LeaseFence;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +87,8 @@ public final class Revocations {
           : loop.delay(DELAY_NANOS).thenRun(() -> expiredNodeIds.addAll(departedIds));
     }
     raiseFence(state);
-    return broadcastState.get()
+    return broadcastState
+        .get()
         .thenAccept(fencedIds -> listMissingIds(databases, previous, state, fencedIds))
         .thenCombine(loop.delay(DELAY_NANOS), (_, _) -> null);
   }

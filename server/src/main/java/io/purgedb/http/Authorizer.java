@@ -2,7 +2,6 @@ package io.purgedb.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Objects;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
@@ -17,12 +16,15 @@ import io.purgedb.http.auth.AccessLeases;
 import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.Caller;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.linux.BootClock;
+import io.purgedb.runtime.scheduler.TenantIds;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.users.Account;
 import io.purgedb.users.UserDocuments;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +94,13 @@ public final class Authorizer {
     return route.access() == Access.PUBLIC
         ? completedFuture(route)
         : authenticateRequest(request).thenCompose(caller -> admitCaller(caller, route, request));
+  }
+
+  /** Returns the id that the copies get with the queries of {@code request}. */
+  long findTenantId(Request request) {
+    return request.database != null && metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_7)
+        ? request.computeTenantId()
+        : TenantIds.ALL;
   }
 
   RequestObserver getObserver() {

@@ -15,6 +15,8 @@ import io.purgedb.cluster.Placement;
 import io.purgedb.cluster.Preconditions;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.scheduler.CpuBudget;
+import io.purgedb.runtime.scheduler.TenantIds;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,9 @@ public final class DatabaseRoutes {
 
   private static final int MAX_DELETION_ATTEMPT_COUNT = 8;
   private static final long DELETION_RETRY_DELAY_MILLIS = 500;
+
+  /** The CPU time of a node for the metadata, and for the new copies and their indexes. */
+  private static final long CREATION_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final MetadataService metadata;
   private final Function<DatabaseInfo, CompletableFuture<?>> deletionFinisher;
@@ -82,8 +87,8 @@ public final class DatabaseRoutes {
       throw DatabaseException.createBadRequest(
           "`placement` is not supported; copies are spread over all zones.");
     }
-    return metadata
-        .readLatest()
+    return awaitCpuBalance(request)
+        .thenCompose(_ -> metadata.readLatest())
         .thenCompose(
             cluster -> {
               int copyCount = Placement.getCopyCount(cluster.nodes().size());
@@ -105,6 +110,15 @@ public final class DatabaseRoutes {
                           new MetadataCommand.CreateDatabase(name, shardCount, isPartitioned)));
             })
         .thenApply(_ -> Response.createOk(201));
+  }
+
+  /** Every node may coordinate creations, so each pays for the work of all. */
+  private CompletableFuture<?> awaitCpuBalance(Request request) {
+    return request
+        .getResources()
+        .awaitCpuBalance(
+            new CpuBudget.AccountId(CpuBudget.Purpose.METADATA_CHANGE, TenantIds.NO_DATABASE),
+            CREATION_NANOS_PER_NODE * metadata.getCurrent().nodes().size());
   }
 
   private CompletableFuture<Response> deleteDatabase(Request request) {

@@ -155,7 +155,11 @@ final class Exchange {
       accounting.enterLimit(connection.shedder.getLimit(route.workClass()));
     }
     if (route.loadsBatches()) {
-      Objects.requireNonNull(resources).startQuery(server.runningQueries, route);
+      Objects.requireNonNull(resources)
+          .startQuery(
+              server.runningQueries,
+              route,
+              server.authorizer.findTenantId(Objects.requireNonNull(request)));
       awaitMemory(
           resources.reserveFirstBatch(route, Objects.requireNonNull(request)),
           () -> confirmAdmission(body));
@@ -362,6 +366,9 @@ final class Exchange {
     Account account = Objects.requireNonNull(request).caller.account();
     if (account != null) {
       connection.markAuthenticated(account.name());
+    }
+    if (admitted.isSheddable()) {
+      connection.sampleRequest(request);
     }
     if (admitted.isSheddable()
         && !connection.shedder.admitRequest(admitted.workClass(), System.nanoTime())

@@ -19,6 +19,7 @@ import io.purgedb.http.auth.Client;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.runtime.scheduler.CpuBudget;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.IOException;
 import java.time.Duration;
@@ -218,6 +219,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
       execute(workClass, task);
     } else {
       queueRequest(workClass, () -> runOrClose(task));
+    }
+  }
+
+  /** Lets the CPU budget know which tenants send the node's requests. */
+  void sampleRequest(Request request) {
+    if (request.database != null && loop.getRandom().nextInt(CpuBudget.SAMPLING_PERIOD) == 0) {
+      loop.getCpuBudget().recordSampledRequest(request.computeTenantId());
     }
   }
 

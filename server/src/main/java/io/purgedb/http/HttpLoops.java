@@ -44,6 +44,6 @@ public record HttpLoops(
   }
 
   private static EpollEventLoop createLoop(String name, EpollEventLoop worker) {
-    return new EpollEventLoop(name, worker::halt, worker.getMemoryBudget());
+    return new EpollEventLoop(name, worker::halt, worker.getMemoryBudget(), worker.getCpuBudget());
   }
 }

@@ -1,7 +1,5 @@
 package io.purgedb.http;
 
-import io.purgedb.coordinator.document.AccessGrant;
-import io.purgedb.transport.LeaseFence;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -11,12 +9,16 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.document.AccessGrant;
 import io.purgedb.coordinator.document.EditCaller;
 import io.purgedb.http.auth.Caller;
 import io.purgedb.http.auth.Client;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.HiddenIds;
+import io.purgedb.model.Partition;
 import io.purgedb.runtime.scheduler.Tenant;
+import io.purgedb.runtime.scheduler.TenantIds;
+import io.purgedb.transport.LeaseFence;
 import io.purgedb.users.Account;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -26,7 +28,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -114,7 +115,22 @@ public final class Request {
   Tenant getTenant() {
     Account account = caller.account();
     return new Tenant(
-        account == null ? null : account.name(), database == null ? "" : database.name());
+        account == null ? null : account.name(),
+        database == null ? "" : database.name(),
+        findPartitionName());
+  }
+
+  /** Requires a database. See {@link TenantIds}. */
+  long computeTenantId() {
+    return TenantIds.encodeTenant(getDatabase().id(), getTenant());
+  }
+
+  private @Nullable String findPartitionName() {
+    Partition partition =
+        database != null && database.isPartitioned()
+            ? RoutePermissions.findPartition(Objects.requireNonNull(route), segments)
+            : null;
+    return partition == null ? null : partition.name();
   }
 
   public Client getClient() {

@@ -6,6 +6,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.memory.MemoryShare.Reservation;
+import io.purgedb.runtime.scheduler.CpuBudget;
 import io.purgedb.runtime.scheduler.RunningQueries;
 import io.purgedb.runtime.scheduler.Tenant;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -88,8 +89,11 @@ public final class RequestResources implements Executor {
     request = owner;
   }
 
-  /** Registers the request in {@code queries} until it ends or becomes a feed. */
-  void startQuery(RunningQueries queries, Route route) {
+  /**
+   * Registers the request in {@code queries} until it ends or becomes a feed. The copies charge it
+   * to {@code tenantId}.
+   */
+  void startQuery(RunningQueries queries, Route route, long tenantId) {
     RunningQueries.Query started =
         queries.startQuery(
             Objects.requireNonNull(request).getTenant(), route.method().name(), route.pattern());
@@ -97,7 +101,11 @@ public final class RequestResources implements Executor {
     queryContext =
         new QueryContext(
             this::checkNotCancelled,
-            () -> route.isSheddable() && query != null && started.isSheddable());
+            () -> route.isSheddable() && query != null && started.isSheddable(),
+            tenantId);
+    if (route.pattern().contains("/_view/")) {
+      resultPool = MemoryPool.VIEW_RESULT;
+    }
   }
 
   public QueryContext getQueryContext() {
@@ -146,6 +154,11 @@ public final class RequestResources implements Executor {
     if (running != null) {
       running.finishQuery();
     }
+  }
+
+  /** Completes once the tenant may start work that takes {@code costNanos} on the workers. */
+  public CompletableFuture<?> awaitCpuBalance(CpuBudget.AccountId accountId, long costNanos) {
+    return loop.getCpuBudget().awaitBalance(accountId, costNanos, this);
   }
 
   /** Runs {@code task} on another thread. Call it on the connection's loop. */

@@ -1,8 +1,10 @@
 package io.purgedb.metrics;
 
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.CpuBudget;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.runtime.scheduler.WorkStatistics;
 import java.util.List;
@@ -26,6 +28,19 @@ final class SchedulerMetrics {
         each -> each.queueDelayNanos() / 1e9);
     registerCounter(
         "run_seconds", "Time that work held an event loop.", each -> each.runNanos() / 1e9);
+    registerBudgetGauge(
+        "spare_ratio", "The slots' time that a paced tenant may use.", CpuBudget::getSpareFraction);
+    registerBudgetGauge(
+        "waiting_tasks", "Tasks that wait for CPU time.", CpuBudget::getWaitingCount);
+  }
+
+  private void registerBudgetGauge(String name, String help, ToDoubleFunction<CpuBudget> getValue) {
+    GaugeWithCallback.builder()
+        .name("purgedb_cpu_budget_" + name)
+        .help(help)
+        .callback(
+            callback -> callback.call(getValue.applyAsDouble(loops.getFirst().getCpuBudget())))
+        .register(registry);
   }
 
   private void registerCounter(

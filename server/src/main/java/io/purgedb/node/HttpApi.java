@@ -60,6 +60,7 @@ import io.purgedb.pipeline.EditPipeline;
 import io.purgedb.replication.Replication;
 import io.purgedb.runtime.linux.BootClock;
 import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.runtime.scheduler.CpuBudget;
 import io.purgedb.standby.PeerCluster;
 import io.purgedb.standby.StandbyService;
 import io.purgedb.users.Account;
@@ -101,7 +102,8 @@ final class HttpApi {
             workers.stream().map(Worker::getReplication).toList(), config.tuning().writeRouting());
     AttachmentService attachments =
         new AttachmentService(coordinator, coordinator, AttachmentService.Sizes.DEFAULT);
-    Authenticator authenticator = createAuthenticator(config, metadata, coordinator);
+    Authenticator authenticator =
+        createAuthenticator(config, metadata, coordinator, loops.getFirst().getCpuBudget());
     QueryService queries =
         new QueryService(
             workers.stream().map(Worker::getQueryWorker).toList(), coordinator, metadata);
@@ -194,7 +196,7 @@ final class HttpApi {
   }
 
   private static Authenticator createAuthenticator(
-      NodeConfig config, MetadataService metadata, DocumentService documents) {
+      NodeConfig config, MetadataService metadata, DocumentService documents, CpuBudget cpuBudget) {
     SecurityConfig security = config.security();
     return new Authenticator(
         config.listAdmins().stream()
@@ -215,7 +217,7 @@ final class HttpApi {
             security.httpTls().hasFiles(),
             !security.corsOrigins().isEmpty(),
             InstantSource.system()),
-        new HashQueue());
+        new HashQueue(cpuBudget));
   }
 
   private static CompletableFuture<Optional<String>> findUnavailabilityReason(

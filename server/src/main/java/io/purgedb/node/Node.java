@@ -26,6 +26,7 @@ import io.purgedb.runtime.linux.LinuxFileSystem;
 import io.purgedb.runtime.linux.Mount;
 import io.purgedb.runtime.linux.SharedMemoryMarker;
 import io.purgedb.runtime.memory.MemoryBudget;
+import io.purgedb.runtime.scheduler.CpuBudget;
 import io.purgedb.standby.PeerCluster;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.tcp.TcpTransport;
@@ -71,6 +72,7 @@ public final class Node implements AutoCloseable {
 
   private final Deque<AutoCloseable> startedParts = new ArrayDeque<>();
   private final MemoryBudget memoryBudget;
+  private final CpuBudget cpuBudget = CpuBudget.createForProcess();
   private List<Route> routes = List.of();
 
   private Node(NodeConfig config, Consumer<Throwable> haltHandler) {
@@ -278,7 +280,7 @@ public final class Node implements AutoCloseable {
   }
 
   private EpollEventLoop startLoop(String name) {
-    EpollEventLoop loop = new EpollEventLoop(name, haltHandler, memoryBudget);
+    EpollEventLoop loop = new EpollEventLoop(name, haltHandler, memoryBudget, cpuBudget);
     startedParts.push(loop);
     return loop;
   }

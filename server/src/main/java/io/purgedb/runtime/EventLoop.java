@@ -3,6 +3,8 @@ package io.purgedb.runtime;
 import io.purgedb.runtime.memory.MemoryBudget;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
+import io.purgedb.runtime.scheduler.CpuBudget;
+import io.purgedb.runtime.scheduler.QueryTicket;
 import io.purgedb.runtime.scheduler.TaskScheduler;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.concurrent.Callable;
@@ -69,6 +71,26 @@ public interface EventLoop extends Executor {
         .awaitResize(sizeBytes, this)
         .thenCompose(_ -> task.get())
         .whenComplete((_, _) -> reservation.release());
+  }
+
+  /** Returns the budget that the loops of this node share. Thread-safe. */
+  CpuBudget getCpuBudget();
+
+  /**
+   * Starts {@code task}, which may occupy another thread for long, in the turn of its tenant: now,
+   * or later on this loop. Fails with status 503 if the query is cancelled first.
+   */
+  default <T> CompletableFuture<T> runLongQuery(
+      QueryTicket ticket, Supplier<CompletableFuture<T>> task) {
+    return getCpuBudget()
+        .submitTask(
+            new CpuBudget.AccountId(CpuBudget.Purpose.QUERY, ticket.tenantId()),
+            ticket.isContinuation(),
+            this::executeHandoff,
+            () -> {
+              ticket.checkNotCancelled();
+              return task.get();
+            });
   }
 
   default WorkClass getWorkClass() {

@@ -5,6 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.runtime.scheduler.CpuBudget.AccountId;
+import io.purgedb.runtime.scheduler.CpuBudget.Purpose;
+import io.purgedb.runtime.scheduler.TenantIds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,8 +33,8 @@ public final class ScriptQueue {
   private final EventLoop loop;
   private final ScriptRunner runner;
 
-  /** Leaves most offload threads to the disk. */
-  private final TaskLimiter threads = new TaskLimiter(16);
+  /** Leaves most offload threads to the disk. A write must not wait for the CPU budget. */
+  private final TaskLimiter validationThreads = new TaskLimiter(16);
 
   private final Map<Script, TaskLimiter> limitersByScript = new HashMap<>();
   private final Map<Script.Use, TaskLimiter> limitersByUse = new HashMap<>();
@@ -120,7 +123,22 @@ public final class ScriptQueue {
     return limitTask(
         limitersByScript,
         script,
-        () -> limitTask(limitersByUse, script.getUse(), () -> threads.submitTask(timedTask)));
+        () -> limitTask(limitersByUse, script.getUse(), () -> chargeTask(script, timedTask)));
+  }
+
+  private <T> CompletableFuture<T> chargeTask(Script script, Supplier<CompletableFuture<T>> task) {
+    return switch (script.kind()) {
+      case MAP -> submitToBudget(Purpose.MAP_FUNCTION, script, task);
+      case REDUCE -> submitToBudget(Purpose.REDUCE_FUNCTION, script, task);
+      case FILTER -> submitToBudget(Purpose.FILTER_FUNCTION, script, task);
+      case VALIDATION -> validationThreads.submitTask(task);
+    };
+  }
+
+  private <T> CompletableFuture<T> submitToBudget(
+      Purpose purpose, Script script, Supplier<CompletableFuture<T>> task) {
+    AccountId accountId = new AccountId(purpose, TenantIds.encodeDatabase(script.databaseId()));
+    return loop.getCpuBudget().submitTask(accountId, false, loop::executeHandoff, task);
   }
 
   private static <K, T> CompletableFuture<T> limitTask(

@@ -10,7 +10,6 @@ import io.purgedb.model.Leaf;
 import io.purgedb.rule.HoldSet;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
-import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.scheduler.QueryTicket;
 import io.purgedb.selector.Selector;
@@ -54,23 +53,16 @@ public final class DocumentLoader {
       new Content(false, Content.TOMBSTONE.body(), Content.TOMBSTONE.attachments());
 
   private final EventLoop loop;
-  private final TaskLimiter expensiveScans;
   private final QueryTicket ticket;
   private final HoldSet holds;
   private final long maxResponseBytes;
   private long visitedBytes;
 
   /** {@code queryFraction} is the evaluation's share of the shards of its query. */
-  DocumentLoader(
-      EventLoop loop,
-      TaskLimiter expensiveScans,
-      QueryTicket ticket,
-      HoldSet holds,
-      double queryFraction) {
+  DocumentLoader(EventLoop loop, QueryTicket ticket, HoldSet holds, double queryFraction) {
     this.ticket = ticket;
     this.holds = holds;
     this.loop = loop;
-    this.expensiveScans = expensiveScans;
     this.maxResponseBytes = Math.min(MAX_GROUP_BYTES, (long) (MAX_QUERY_BYTES * queryFraction));
   }
 
@@ -97,7 +89,7 @@ public final class DocumentLoader {
     Scan scan = new Scan(targets, maxInlineBytes, queryVisitor, false);
     scan.isTimeLimited = selector != null && selector.isExpensive();
     return scan.isTimeLimited && !targets.isEmpty()
-        ? expensiveScans.submitTask(scan::startScan)
+        ? loop.runLongQuery(ticket, scan::startScan)
         : scan.startScan();
   }
 

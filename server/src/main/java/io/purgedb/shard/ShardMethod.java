@@ -3,6 +3,7 @@ package io.purgedb.shard;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.Encoding;
+import io.purgedb.runtime.scheduler.TenantIds;
 import io.purgedb.shard.ShardQuery.Answer;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
@@ -39,9 +40,13 @@ public record ShardMethod<Q, R>(
   /** So long that a load peak does not multiply the load. */
   private static final long DEFAULT_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** The tenant id shares a varint with the shard count, which is at most 1,024. */
+  private static final int TENANT_ID_SHIFT = 14;
+
   /**
    * {@code queryShardCount} counts the shards of the query's messages to all nodes. The answering
-   * node must know the legal holds of at least {@code holdVersion}.
+   * node must know the legal holds of at least {@code holdVersion}. {@code tenantId} is one of
+   * {@link TenantIds}, and must be {@link TenantIds#ALL} below feature level 7.
    */
   public record Request<Q>(
       String databaseName,
@@ -49,6 +54,7 @@ public record ShardMethod<Q, R>(
       long holdVersion,
       BitSet shards,
       int queryShardCount,
+      long tenantId,
       Q parameters) {
     public Request(DatabaseInfo database, BitSet shards, int queryShardCount, Q parameters) {
       this(
@@ -57,6 +63,7 @@ public record ShardMethod<Q, R>(
           database.getHolds().getVersion(),
           shards,
           queryShardCount,
+          TenantIds.ALL,
           parameters);
     }
   }
@@ -82,17 +89,11 @@ public record ShardMethod<Q, R>(
               Encoding.writeVarLong(buffer, request.databaseId());
               Encoding.writeVarLong(buffer, request.holdVersion());
               writeShards(buffer, request.shards());
-              Encoding.writeVarLong(buffer, request.queryShardCount());
+              Encoding.writeVarLong(
+                  buffer, request.tenantId() << TENANT_ID_SHIFT | request.queryShardCount());
               parameterCodec.writer().accept(buffer, request.parameters());
             },
-            buffer ->
-                new Request<>(
-                    Encoding.readString(buffer),
-                    Encoding.readVarLong(buffer),
-                    Encoding.readVarLong(buffer),
-                    readShards(buffer),
-                    Encoding.readVarInt(buffer),
-                    parameterCodec.reader().apply(buffer)));
+            buffer -> readRequest(buffer, parameterCodec));
     Codec<Response<R>> responseCodec =
         new Codec<>(
             (buffer, response) -> {
@@ -145,6 +146,22 @@ public record ShardMethod<Q, R>(
 
   public ShardMethod<Q, R> withAffinity(CopyAffinity newAffinity) {
     return new ShardMethod<>(method, hedgeDelayNanos, newAffinity, estimateResultBytes);
+  }
+
+  private static <Q> Request<Q> readRequest(ByteBuf buffer, Codec<Q> parameterCodec) {
+    String databaseName = Encoding.readString(buffer);
+    long databaseId = Encoding.readVarLong(buffer);
+    long holdVersion = Encoding.readVarLong(buffer);
+    BitSet shards = readShards(buffer);
+    long tenantIdAndCount = Encoding.readVarLong(buffer);
+    return new Request<>(
+        databaseName,
+        databaseId,
+        holdVersion,
+        shards,
+        (int) (tenantIdAndCount & ((1 << TENANT_ID_SHIFT) - 1)),
+        tenantIdAndCount >>> TENANT_ID_SHIFT,
+        parameterCodec.reader().apply(buffer));
   }
 
   private static void writeShards(ByteBuf buffer, BitSet shards) {

@@ -12,7 +12,6 @@ import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.ChangeConfirmation;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
-import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.scheduler.QueryTicket;
 import io.purgedb.shard.ShardMethod.Request;
@@ -59,9 +58,6 @@ public final class ShardResponder {
   private final Function<ShardId, @Nullable CopyRules> findRules;
   private final MetadataService metadata;
   private final Map<Integer, Registration<?, ?>> registrationsByMethodId = new HashMap<>();
-
-  /** Limits the threads that expensive selectors take from the event loops. */
-  private final TaskLimiter expensiveScans = new TaskLimiter(2);
 
   /** The responders of the node, in worker order. Empty until the node has started. */
   private volatile List<ShardResponder> responders = List.of();
@@ -124,7 +120,8 @@ public final class ShardResponder {
     }
     // Rpc completes the response early if the caller cancels the call.
     CompletableFuture<Response<R>> response = new CompletableFuture<>();
-    QueryTicket ticket = new QueryTicket(method.isContinuation(request), response::isDone);
+    QueryTicket ticket =
+        new QueryTicket(method.isContinuation(request), response::isDone, request.tenantId());
     ResponseBudget budget =
         new ResponseBudget(
             loop.getMemoryBudget()
@@ -230,11 +227,7 @@ public final class ShardResponder {
     }
     DocumentLoader loader =
         new DocumentLoader(
-            loop,
-            expensiveScans,
-            ticket,
-            database.getHolds(),
-            (double) copies.size() / request.queryShardCount());
+            loop, ticket, database.getHolds(), (double) copies.size() / request.queryShardCount());
     Evaluation evaluation =
         new Evaluation(database, rpc.getLocalNodeId(), copies, loader, ticket, loop);
     long[] integrityIds = getIntegrityIds(copies);

@@ -8,9 +8,9 @@ import static io.purgedb.transport.MessageSender.REQUEST;
 import static io.purgedb.transport.MessageSender.TRANSFER_ECHO;
 import static io.purgedb.transport.MessageSender.TRANSFER_PROBE;
 
-import io.purgedb.model.Encoding;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Encoding;
 import io.purgedb.runtime.Callback;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;

@@ -4,12 +4,12 @@ import static io.purgedb.cluster.SimulatedMetadataGroup.assertUnavailable;
 import static io.purgedb.cluster.SimulatedMetadataGroup.startGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.CompletableFuture;
 import io.purgedb.transport.LeaseFence;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** The confirmations that a revocation needs while a shard moves from the nodes 3, 4, 5 to 6. */

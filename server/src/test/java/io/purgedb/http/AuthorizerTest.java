@@ -5,9 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.purgedb.coordinator.document.DocumentService;
-import io.purgedb.http.auth.Caller;
-import io.purgedb.testing.KnownBugs;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -18,7 +15,9 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.auth.Authenticator;
+import io.purgedb.http.auth.Caller;
 import io.purgedb.http.auth.Client;
 import io.purgedb.http.auth.HashQueue;
 import io.purgedb.http.auth.SessionCookies;
@@ -28,6 +27,8 @@ import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.pipeline.TestPipelines;
+import io.purgedb.runtime.scheduler.CpuBudget;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.users.Account;
 import io.purgedb.users.PasswordHash;
 import io.purgedb.users.UserDocuments;
@@ -76,7 +77,7 @@ final class AuthorizerTest {
           null,
           new UserDirectory(staleMetadata, documents, System::nanoTime),
           new SessionCookies(List.of("secret"), false, false, () -> time),
-          new HashQueue());
+          new HashQueue(CpuBudget.createForProcess()));
   private final Authorizer authorizer =
       new Authorizer(createRoutes(), authenticator, staleMetadata, Set.of());
 
@@ -122,8 +123,8 @@ final class AuthorizerTest {
             List.of(admin),
             null,
             new UserDirectory(metadata, documents, () -> 0),
-            new SessionCookies("secret", false, false, () -> time),
-            new HashQueue());
+            new SessionCookies(List.of("secret"), false, false, () -> time),
+            new HashQueue(CpuBudget.createForProcess()));
     Client client = new Client(InetAddress.getLoopbackAddress());
     Caller caller = pausedAuthenticator.authenticatePassword(client, "", "ann", "p").join();
 
@@ -224,7 +225,7 @@ final class AuthorizerTest {
             null,
             new UserDirectory(metadata, documents, System::nanoTime),
             authenticator.getCookies(),
-            new HashQueue())
+            new HashQueue(CpuBudget.createForProcess()))
         .endSession(cookie)
         .join();
     time = time.plusSeconds(1);

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.runtime.scheduler.RunningQueries;
 import io.purgedb.runtime.scheduler.Tenant;
 import java.io.IOException;
@@ -34,9 +35,19 @@ class FairShareTest {
     RouteTable routes = new RouteTable();
     routes.add(GET, "/{db}/_scan", Access.MEMBER, _ -> startScan());
     routes.add(GET, "/{db}/_short", Access.MEMBER, _ -> completedFuture(Response.createOk(200)));
+    routes.add(GET, "/{db}/_partition/{partition}/_scan", Access.MEMBER, _ -> startScan());
+    routes.add(
+        GET,
+        "/{db}/_design/{name}/_view/{view}",
+        Access.MEMBER,
+        _ -> {
+          batches.add(new CompletableFuture<>());
+          return new CompletableFuture<>();
+        });
     InMemoryMetadataService metadata = new InMemoryMetadataService(1);
     metadata.createDatabase("large", 1);
     metadata.createDatabase("small", 1);
+    metadata.submit(new MetadataCommand.CreateDatabase("clinics", 1, true)).join();
     server = new TestServer(routes, metadata, HttpLimits.DEFAULT);
   }
 
@@ -60,6 +71,28 @@ class FairShareTest {
       }
       assertThat(reply.get().status()).isEqualTo(200);
     }
+  }
+
+  /** F612. */
+  @Test
+  void queriesThatWaitForAViewFailNoOtherQueryOfTheirTenant() throws Exception {
+    for (int index = 0; index < SCAN_COUNT; index++) {
+      server.connect().writeText(TestConnection.formatHead("GET", "/large/_design/a/_view/b"));
+    }
+    batches.take();
+
+    assertThat(server.connect().sendRequest("GET", "/large/_short").status()).isEqualTo(200);
+  }
+
+  @Test
+  void tenantOfAPartitionedDatabaseIsThePartition() throws Exception {
+    server.connect().writeText(TestConnection.formatHead("GET", "/clinics/_partition/north/_scan"));
+    batches.take();
+    server.queryNanos.set(TimeUnit.SECONDS.toNanos(2));
+
+    assertThat(server.runningQueries.listSlowQueries())
+        .extracting(RunningQueries.Description::tenant)
+        .containsExactly(new Tenant("admin", "clinics", "north"));
   }
 
   @Test

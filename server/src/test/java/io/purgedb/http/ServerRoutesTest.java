@@ -2,7 +2,6 @@ package io.purgedb.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.transport.LeaseFence;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
@@ -15,6 +14,7 @@ import io.purgedb.http.document.DocumentRoutes;
 import io.purgedb.http.query.QueryRoutes;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.pipeline.EditPipeline;
+import io.purgedb.transport.LeaseFence;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +37,7 @@ final class ServerRoutesTest {
 
   /** Caches the state that the cluster had before any database was created, until a quorum read. */
   private final class StaleMetadataService implements MetadataService {
-  private final LeaseFence leaseFence = new LeaseFence();
+    private final LeaseFence leaseFence = new LeaseFence();
     private volatile ClusterMetadata cachedState = cluster.getCurrent();
 
     @Override
@@ -60,13 +60,13 @@ final class ServerRoutesTest {
       return CompletableFuture.completedFuture(false);
     }
 
-  @Override
-  public LeaseFence getLeaseFence() {
-    return leaseFence;
-  }
+    @Override
+    public LeaseFence getLeaseFence() {
+      return leaseFence;
+    }
 
-  @Override
-  public ClusterMetadata getCurrent() {
+    @Override
+    public ClusterMetadata getCurrent() {
       return cachedState;
     }
 

@@ -11,6 +11,7 @@ import io.purgedb.http.auth.UserDirectory;
 import io.purgedb.http.document.InMemoryDocumentService;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.memory.MemoryBudget;
+import io.purgedb.runtime.scheduler.CpuBudget;
 import io.purgedb.runtime.scheduler.RunningQueries;
 import io.purgedb.users.Account;
 import io.purgedb.users.PasswordHash;
@@ -31,8 +32,9 @@ public final class TestServer implements AutoCloseable {
       "Basic " + Base64.getEncoder().encodeToString("admin:secret".getBytes(UTF_8));
 
   public final MemoryBudget memoryBudget = new MemoryBudget(256 << 20);
+  public final CpuBudget cpuBudget = CpuBudget.createForProcess();
   private final EpollEventLoop loop =
-      new EpollEventLoop("http-test", Throwable::printStackTrace, memoryBudget);
+      new EpollEventLoop("http-test", Throwable::printStackTrace, memoryBudget, cpuBudget);
   private final List<TestConnection> connections = new ArrayList<>();
   private final HttpServer server;
 
@@ -50,7 +52,7 @@ public final class TestServer implements AutoCloseable {
             null,
             new UserDirectory(metadata, new InMemoryDocumentService(), System::nanoTime),
             new SessionCookies(List.of("secret"), false, false, InstantSource.system()),
-            new HashQueue());
+            new HashQueue(CpuBudget.createForProcess()));
     server =
         HttpServer.start(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

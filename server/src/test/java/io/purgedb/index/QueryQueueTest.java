@@ -32,7 +32,7 @@ class QueryQueueTest {
   void continuationPrecedesTheWaitingSearches() {
     IntStream.range(0, SEARCH_COUNT).forEach(index -> startSearch(index, QueryTicket.DEFAULT));
 
-    fixture.await(startSearch(SEARCH_COUNT, new QueryTicket(true, () -> false)));
+    fixture.await(startSearch(SEARCH_COUNT, new QueryTicket(true, () -> false, 0)));
 
     assertThat(answeredIndexes).hasSizeLessThan(SEARCH_COUNT / 4);
   }
@@ -40,7 +40,7 @@ class QueryQueueTest {
   @Test
   void cancelledSearchesLeaveTheQueueUnread() {
     AtomicBoolean isCancelled = new AtomicBoolean();
-    QueryTicket ticket = new QueryTicket(false, isCancelled::get);
+    QueryTicket ticket = new QueryTicket(false, isCancelled::get, 0);
     IntStream.range(0, SEARCH_COUNT).forEach(index -> startSearch(index, ticket));
     CompletableFuture<?> last = startSearch(SEARCH_COUNT, QueryTicket.DEFAULT);
     fixture.scheduler.runUntil(() -> !answeredIndexes.isEmpty());

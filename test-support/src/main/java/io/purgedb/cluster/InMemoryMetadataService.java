@@ -2,12 +2,12 @@ package io.purgedb.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.purgedb.transport.LeaseFence;
 import io.purgedb.cluster.lifecycle.DatabaseLifecycle;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.FeatureLevels;
+import io.purgedb.transport.LeaseFence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,7 @@ package io.purgedb.testing;
 
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.memory.MemoryBudget;
+import io.purgedb.runtime.scheduler.CpuBudget;
 import io.purgedb.runtime.scheduler.TaskScheduler;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.time.Duration;
@@ -38,6 +39,11 @@ public final class SimulatedEventLoop implements EventLoop {
   @Override
   public MemoryBudget getMemoryBudget() {
     return process.memoryBudget;
+  }
+
+  @Override
+  public CpuBudget getCpuBudget() {
+    return process.cpuBudget;
   }
 
   @Override

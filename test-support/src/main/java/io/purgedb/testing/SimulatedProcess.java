@@ -1,6 +1,7 @@
 package io.purgedb.testing;
 
 import io.purgedb.runtime.memory.MemoryBudget;
+import io.purgedb.runtime.scheduler.CpuBudget;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -17,6 +18,7 @@ public final class SimulatedProcess {
   private static final long HEAP_BYTES = 256 << 20;
 
   final MemoryBudget memoryBudget = new MemoryBudget(HEAP_BYTES);
+  final CpuBudget cpuBudget = new CpuBudget(this::getNanos, /* coreCount= */ 2);
   BiConsumer<WorkClass, Runnable> offloadInterceptor = (_, submission) -> submission.run();
 
   private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;

@@ -74,6 +74,9 @@ public final class LoadMonitor {
   private volatile ClusterLoad current = ClusterLoad.UNKNOWN;
   private int nextPeerIndex;
 
+  /** The workers' mean delay in the latest period that had a sample. */
+  private double periodDelayNanos;
+
   /** Call it on {@code loop}, in the task that creates {@code rpc}. */
   public LoadMonitor(EventLoop loop, Rpc rpc, Supplier<ClusterMetadata> getMetadata) {
     this.loop = loop;
@@ -138,6 +141,13 @@ public final class LoadMonitor {
     if (wasUnavailable.getAndSet(false)) {
       sources.controller().recordUnavailability(loop.getNanos());
     }
+    periodDelayNanos =
+        sources.probes().stream()
+            .mapToDouble(WorkerProbe::computePeriodDelayNanos)
+            .filter(nanos -> nanos >= 0)
+            .average()
+            .orElse(periodDelayNanos);
+    loop.getCpuBudget().finishPeriod((long) periodDelayNanos);
     List<Means> loopMeans = sources.probes().stream().map(WorkerProbe::finishPeriod).toList();
     sampleDelays(sources.probes(), reports);
     Delays sustainedDelays = selectDelays(loopMeans, Means::sustainedMicros);

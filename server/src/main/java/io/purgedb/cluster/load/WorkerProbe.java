@@ -51,6 +51,11 @@ public final class WorkerProbe {
         });
   }
 
+  /** Returns the mean delay in the current period, or -1 if it has no sample. */
+  synchronized double computePeriodDelayNanos() {
+    return sampleCount == 0 ? -1 : delaySumNanos / sampleCount;
+  }
+
   /** Ends a period of the {@link DelayWindow}, and returns its result. */
   synchronized DelayWindow.Means finishPeriod() {
     loopDelay.addPeriod(delaySumNanos, sampleCount);

@@ -110,7 +110,8 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
                     routing,
                     key,
                     edit,
-                    database.getHolds().getVersion(), grant)
+                    database.getHolds().getVersion(),
+                    grant)
                 .start());
   }
 

@@ -12,7 +12,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param name null for an anonymous caller
  * @param isAdmin whether it administers the edited database
  */
-public record EditCaller(@Nullable String name, List<String> roles, boolean isAdmin, AccessGrant grant) {
+public record EditCaller(
+    @Nullable String name, List<String> roles, boolean isAdmin, AccessGrant grant) {
   public static final EditCaller UNNAMED_ADMIN = new EditCaller(null, List.of(), true);
 
   /** Creates a caller whose rights depend on no lease. */

@@ -58,7 +58,8 @@ final class EditForwarding implements PeerHealth.Watcher {
       WriteRouting routing,
       DocumentKey key,
       Edit edit,
-      long holdVersion, AccessGrant grant) {
+      long holdVersion,
+      AccessGrant grant) {
     this.grant = context.hasLevel7() ? grant : AccessGrant.INTERNAL;
     this.context = context;
     this.reader = reader;
@@ -128,7 +129,14 @@ final class EditForwarding implements PeerHealth.Watcher {
     }
     EditProtocol.Request request =
         new EditProtocol.Request(
-            replicaSet.getShard(), key, edit, requestId, assumption, mayBeStored, holdVersion, fenceVersion);
+            replicaSet.getShard(),
+            key,
+            edit,
+            requestId,
+            assumption,
+            mayBeStored,
+            holdVersion,
+            fenceVersion);
     context.handleOutcome(
         context.rpc().call(nodeId, EditProtocol.EDIT, request, TIMEOUT_NANOS),
         response -> {

@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.fanout;
 
+import io.purgedb.runtime.scheduler.TenantIds;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,17 @@ public final class QueryContext {
   /** Set before {@link #avoidedNodes}, and kept for the same reason. */
   volatile LoadBalance balance = LoadBalance.NONE;
 
-  /** Any thread may call the arguments. */
+  /** See {@link TenantIds}. */
+  final long tenantId;
+
+  /** Creates a context without a tenant. */
   public QueryContext(Runnable checkNotCancelled, BooleanSupplier isSheddable) {
+    this(checkNotCancelled, isSheddable, TenantIds.ALL);
+  }
+
+  /** Any thread may call the arguments. */
+  public QueryContext(Runnable checkNotCancelled, BooleanSupplier isSheddable, long tenantId) {
+    this.tenantId = tenantId;
     this.checkNotCancelled = checkNotCancelled;
     this.isSheddable = isSheddable;
   }

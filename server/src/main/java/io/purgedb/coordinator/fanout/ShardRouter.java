@@ -398,6 +398,7 @@ public final class ShardRouter {
               attempt.holdVersion,
               shards,
               query.shards().cardinality(),
+              execution.context.tenantId,
               query.createParameters().apply(shards));
       boolean isProbe = attempt.isSlow(nodeId) && !health.isAvoided(nodeId, startNanos);
       health.recordRequest(nodeId, startNanos);

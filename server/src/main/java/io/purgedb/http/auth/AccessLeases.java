@@ -1,10 +1,10 @@
 package io.purgedb.http.auth;
 
-import io.purgedb.transport.LeaseFence;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.transport.LeaseFence;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -119,11 +119,14 @@ public final class AccessLeases {
       renewalStartNanos = startNanos;
     }
 
-    /** Returns a read that started less than half a lease before {@code nowNanos}, and after
-     * this node knew {@code minFenceVersion}. */
+    /**
+     * Returns a read that started less than half a lease before {@code nowNanos}, and after this
+     * node knew {@code minFenceVersion}.
+     */
     synchronized CompletableFuture<?> requestRenewal(
         @Nullable DatabaseInfo database, long nowNanos, long minFenceVersion) {
-      if (nowNanos - renewalStartNanos >= LEASE_NANOS / 2 || renewalFenceVersion < minFenceVersion) {
+      if (nowNanos - renewalStartNanos >= LEASE_NANOS / 2
+          || renewalFenceVersion < minFenceVersion) {
         long knownFenceVersion = metadata.getLeaseFence().getVersion();
         renewalStartNanos = nowNanos;
         renewalFenceVersion = knownFenceVersion;

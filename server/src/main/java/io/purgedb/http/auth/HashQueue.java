@@ -3,6 +3,8 @@ package io.purgedb.http.auth;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.scheduler.CpuBudget;
+import io.purgedb.runtime.scheduler.TenantIds;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -84,16 +86,23 @@ public final class HashQueue {
   private final Executor executor;
   private final TaskTree root = new TaskTree();
 
-  /** Uses at most a quarter of the processors. */
-  public HashQueue() {
-    this(
-        Executors.newFixedThreadPool(
-            Math.max(1, Runtime.getRuntime().availableProcessors() / 4),
-            new DefaultThreadFactory("password-check", true)));
+  /** All hashes share one account of {@code budget}, which also bounds their threads. */
+  public HashQueue(CpuBudget budget) {
+    this(createExecutor(budget));
   }
 
   HashQueue(Executor executor) {
     this.executor = executor;
+  }
+
+  private static Executor createExecutor(CpuBudget budget) {
+    Executor threads =
+        Executors.newCachedThreadPool(new DefaultThreadFactory("password-check", true));
+    CpuBudget.AccountId accountId =
+        new CpuBudget.AccountId(CpuBudget.Purpose.PASSWORD_HASH, TenantIds.NO_DATABASE);
+    return task ->
+        budget.submitTask(
+            accountId, false, threads, () -> CompletableFuture.runAsync(task, threads));
   }
 
   /** Returns the result of {@code computation}, or fails with status 503 if it was dropped. */

@@ -17,6 +17,8 @@ import io.purgedb.model.Revision;
 import io.purgedb.pipeline.EditPipeline;
 import io.purgedb.rule.HoldSet;
 import io.purgedb.rule.LegalHold;
+import io.purgedb.runtime.scheduler.CpuBudget;
+import io.purgedb.runtime.scheduler.TenantIds;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +29,9 @@ import java.util.function.Function;
 
 /** Serves {@code POST /{db}/_purge}. */
 final class PurgeHandler implements Handler {
+  /** The CPU time of one document's purge, on all its copies. */
+  private static final long NANOS_PER_PURGE = 500_000;
+
   static final int MAX_ID_COUNT = 10_000;
   static final int MAX_REVISIONS_PER_ID = 1_000;
 
@@ -49,7 +54,13 @@ final class PurgeHandler implements Handler {
     List<Edit> edits = parseEdits(new JsonScanner(request.getBody()));
     DocumentService documents =
         LoggedEdits.wrapService(request, pipeline.bindCaller(request.getEditCaller()));
+    // A service with its own user may send all purges, so the tenant is the database.
+    CpuBudget.AccountId accountId =
+        new CpuBudget.AccountId(
+            CpuBudget.Purpose.PURGE, TenantIds.encodeDatabase(request.getDatabase().id()));
     return checkHolds(request, edits)
+        .thenCompose(
+            _ -> request.getResources().awaitCpuBalance(accountId, edits.size() * NANOS_PER_PURGE))
         .thenCompose(_ -> EditBatch.run(documents, request.getDatabase(), edits))
         .thenApply(outcomes -> createResponse(edits, requireAllSaved(outcomes)));
   }

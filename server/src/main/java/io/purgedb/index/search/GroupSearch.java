@@ -50,7 +50,7 @@ public final class GroupSearch {
     List<SearchResult> results = new ArrayList<>(groups.size());
     List<CompletableFuture<Void>> searches = new ArrayList<>(groups.size());
     for (GroupSearch group : groups.values()) {
-      Supplier<CompletableFuture<Void>> search = () -> group.addResult(results);
+      Supplier<CompletableFuture<Void>> search = () -> group.addResult(results, ticket);
       searches.add(
           request.mayTakeLong()
               ? resources.submitLongQuery(ticket, search)
@@ -59,7 +59,7 @@ public final class GroupSearch {
     return Futures.awaitAll(searches).thenApply(_ -> results);
   }
 
-  private CompletableFuture<Void> addResult(List<SearchResult> results) {
+  private CompletableFuture<Void> addResult(List<SearchResult> results, QueryTicket ticket) {
     removeInvalidCopies();
     copies.removeIf(copy -> !copy.feeder().canStartRead());
     if (copies.isEmpty() || resources.loop.getNanos() - deadlineNanos > 0) {
@@ -67,13 +67,14 @@ public final class GroupSearch {
     }
     List<IndexMember> members = new ArrayList<>(copies.size());
     copies.forEach(copy -> members.add(copy.member()));
-    TextSearch search = new TextSearch(request, index.segments, resources.loop, members);
+    TextSearch search = new TextSearch(request, index.segments, resources.loop, members, ticket);
     CompletableFuture<HitCollector> read = search.start();
     boolean isOffloaded = !read.isDone();
     CompletableFuture<Boolean> needsRepetition =
         read.handle(
             (collector, failure) -> {
               if (failure != null) {
+                ticket.checkNotCancelled();
                 index.handleFailure(failure);
                 return false;
               }
@@ -88,7 +89,8 @@ public final class GroupSearch {
         .segments
         .retainOrdinals(needsRepetition)
         .thenCompose(
-            repeats -> repeats ? addResult(results) : CompletableFuture.completedFuture(null));
+            repeats ->
+                repeats ? addResult(results, ticket) : CompletableFuture.completedFuture(null));
   }
 
   private boolean removeInvalidCopies() {

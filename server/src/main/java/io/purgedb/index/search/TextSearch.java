@@ -9,11 +9,13 @@ import io.purgedb.index.buffer.PostingBuffer;
 import io.purgedb.index.buffer.WordBuffer;
 import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.segment.IndexMember;
+import io.purgedb.index.segment.RegionReader;
 import io.purgedb.index.segment.Segment;
 import io.purgedb.index.segment.SegmentIndex;
 import io.purgedb.index.segment.SegmentReader;
 import io.purgedb.model.Document;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.QueryTicket;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,6 +55,7 @@ public final class TextSearch {
   private final SegmentIndex index;
   private final EventLoop loop;
   private final List<IndexMember> members;
+  private final QueryTicket ticket;
   private final long[] updateSequences;
 
   /** The number and the total length of the members' documents, unless a partition is searched. */
@@ -60,7 +63,13 @@ public final class TextSearch {
 
   private long totalLength;
 
-  TextSearch(SearchRequest request, SegmentIndex index, EventLoop loop, List<IndexMember> members) {
+  TextSearch(
+      SearchRequest request,
+      SegmentIndex index,
+      EventLoop loop,
+      List<IndexMember> members,
+      QueryTicket ticket) {
+    this.ticket = ticket;
     this.request = request;
     this.scoredClauses = request.listScoredClauses();
     this.words = request.query().listWords();
@@ -208,17 +217,22 @@ public final class TextSearch {
 
     return index
         .readSegments(
-            (position, segment, liveBits, reader) ->
-                new PartMatches(
-                    request,
-                    scoredClauses,
-                    segment,
-                    new SegmentReader(segment, reader, MAX_RETAINED_BYTES / liveCounts.length),
-                    new SearchScope(
-                        segment,
-                        DocumentSet.wrapBitmap(
-                            liveBits, segment.documentCount, liveCounts[position]),
-                        isSearched)))
+            (position, segment, liveBits, reader) -> {
+              // On the loop, an exception would release the lock of buffers that another thread
+              // reads.
+              if (reader.equals(RegionReader.BLOCKING)) {
+                ticket.checkNotCancelled();
+              }
+              return new PartMatches(
+                  request,
+                  scoredClauses,
+                  segment,
+                  new SegmentReader(segment, reader, MAX_RETAINED_BYTES / liveCounts.length),
+                  new SearchScope(
+                      segment,
+                      DocumentSet.wrapBitmap(liveBits, segment.documentCount, liveCounts[position]),
+                      isSearched));
+            })
         .thenCombine(
             bufferParts,
             (parts, otherParts) -> {
@@ -228,6 +242,7 @@ public final class TextSearch {
   }
 
   private CompletableFuture<HitCollector> collectHits(List<PartMatches> parts) {
+    ticket.checkNotCancelled();
     long[] documentFrequencies = new long[scoredClauses.size()];
     boolean mayBlock = false;
     for (PartMatches part : parts) {

@@ -48,11 +48,11 @@ public final class IndexResources {
   /** Limits opening indexes, erasing dropped ones and writing manifests. */
   final TaskLimiter fileTasks = new TaskLimiter(4);
 
-  /** Limits the queries that read segments, each of which may copy the bitmaps of a whole index. */
+  /**
+   * Limits the short queries that read segments, each of which may copy the bitmaps of a whole
+   * index.
+   */
   private final TaskLimiter queries = new TaskLimiter(8);
-
-  /** Leaves most of the {@link #queries} to those that are short. */
-  private final TaskLimiter longQueries = new TaskLimiter(3);
 
   private final Map<WorkClass, ArrayDeque<CompletableFuture<Void>>> queuedStarts =
       new EnumMap<>(WorkClass.class);
@@ -105,20 +105,19 @@ public final class IndexResources {
     // Permits that waited in the loop's queue would limit the queries per pass of that queue.
     // The second yield is for queries that one permit's release starts in a row.
     return runInQuantum(
-        ticket,
-        () -> submitBounded(queries, ticket, () -> runInQuantum(ticket, () -> runQuery(query))));
+        ticket, () -> submitBounded(ticket, () -> runInQuantum(ticket, () -> runQuery(query))));
   }
 
   /** As {@link #submitQuery}, for a query that may take seconds. */
   public <T> CompletableFuture<T> submitLongQuery(
       QueryTicket ticket, Supplier<CompletableFuture<T>> query) {
-    return submitBounded(longQueries, ticket, () -> submitQuery(ticket, query));
+    return loop.runLongQuery(ticket, () -> runInQuantum(ticket, () -> runQuery(query)));
   }
 
-  private static <T> CompletableFuture<T> submitBounded(
-      TaskLimiter limiter, QueryTicket ticket, Supplier<CompletableFuture<T>> task) {
-    return limiter.getQueuedCount() < MAX_QUEUED_QUERY_COUNT
-        ? limiter.submitTask(ticket.isContinuation(), task)
+  private <T> CompletableFuture<T> submitBounded(
+      QueryTicket ticket, Supplier<CompletableFuture<T>> task) {
+    return queries.getQueuedCount() < MAX_QUEUED_QUERY_COUNT
+        ? queries.submitTask(ticket.isContinuation(), task)
         : CompletableFuture.failedFuture(
             DatabaseException.createUnavailable(
                 MAX_QUEUED_QUERY_COUNT + " index queries are waiting."));

@@ -1,6 +1,5 @@
 package io.purgedb.replication.quorum;
 
-import io.purgedb.transport.LeaseFence;
 import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -29,6 +28,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare.Reservation;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.LeaseFence;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -7,7 +7,6 @@ import static io.purgedb.model.DocumentCodec.writeKey;
 import static io.purgedb.model.DocumentCodec.writeRevisions;
 import static io.purgedb.model.DocumentCodec.writeShard;
 
-import io.purgedb.transport.LeaseFence;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
@@ -17,6 +16,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.LeaseFence;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
@@ -40,7 +40,8 @@ public final class EditProtocol {
       long requestId,
       long assumption,
       boolean mayBeStored,
-      long holdVersion, long fenceVersion) {
+      long holdVersion,
+      long fenceVersion) {
     /** Creates an internal request for a database that never had a legal hold. */
     public Request(
         ShardId shard,
@@ -105,7 +106,13 @@ public final class EditProtocol {
     long requestId = buffer.readLong();
     long assumption = buffer.readLong();
     int flags = buffer.readByte();
-    return new Request(shard, key, edit, requestId, assumption, (flags & MAY_BE_STORED_FLAG) != 0,
+    return new Request(
+        shard,
+        key,
+        edit,
+        requestId,
+        assumption,
+        (flags & MAY_BE_STORED_FLAG) != 0,
         Encoding.readVarLong(buffer),
         (flags & FENCE_FLAG) != 0 ? Encoding.readVarLong(buffer) : LeaseFence.UNCHECKED);
   }

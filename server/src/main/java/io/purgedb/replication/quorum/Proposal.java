@@ -119,7 +119,14 @@ final class Proposal implements PeerHealth.Watcher {
 
     ProposeRequest request =
         new ProposeRequest(
-            copy.getShard(), key, previousDigest, testedRuleDigest, requestId, localVote, mutation, fenceVersion);
+            copy.getShard(),
+            key,
+            previousDigest,
+            testedRuleDigest,
+            requestId,
+            localVote,
+            mutation,
+            fenceVersion);
     for (PeerLink link : copy.links) {
       if (isPending(link.peerIndex)) {
         services

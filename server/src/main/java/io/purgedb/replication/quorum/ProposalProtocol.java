@@ -5,7 +5,6 @@ import static io.purgedb.model.DocumentCodec.readShard;
 import static io.purgedb.model.DocumentCodec.writeKey;
 import static io.purgedb.model.DocumentCodec.writeShard;
 
-import io.purgedb.transport.LeaseFence;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
@@ -16,6 +15,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.Vote;
 import io.purgedb.replication.quorum.QuorumProtocol.StoreResponse;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.LeaseFence;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.MethodId;
 import java.util.List;
@@ -38,7 +38,8 @@ final class ProposalProtocol {
       long ruleDigest,
       long requestId,
       Vote proposerVote,
-      Mutation mutation, long fenceVersion) {}
+      Mutation mutation,
+      long fenceVersion) {}
 
   /** {@code index} identifies {@code request} in its batch, which a relay may split. */
   record Entry(int index, ProposeRequest request) {}
@@ -106,7 +107,10 @@ final class ProposalProtocol {
             Encoding.readVarLong(buffer),
             buffer.readLong(),
             Vote.read(buffer),
-            EditCodec.readMutation(buffer), (indexAndFlag & FENCE_FLAG) != 0 ? Encoding.readVarLong(buffer) : LeaseFence.UNCHECKED));
+            EditCodec.readMutation(buffer),
+            (indexAndFlag & FENCE_FLAG) != 0
+                ? Encoding.readVarLong(buffer)
+                : LeaseFence.UNCHECKED));
   }
 
   private static void writeOutcome(ByteBuf buffer, Outcome outcome) {

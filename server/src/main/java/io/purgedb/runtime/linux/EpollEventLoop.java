@@ -4,6 +4,7 @@ import io.netty.channel.IoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.memory.MemoryBudget;
+import io.purgedb.runtime.scheduler.CpuBudget;
 import io.purgedb.runtime.scheduler.TaskScheduler;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.security.SecureRandom;
@@ -38,6 +39,7 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
   private final ExecutorService offloadExecutor;
   private final Consumer<Throwable> haltHandler;
   private final MemoryBudget memoryBudget;
+  private final CpuBudget cpuBudget;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final TaskScheduler scheduler = new TaskScheduler(System::nanoTime, this::runTask);
   private final Map<WorkClass, OffloadQueue> offloadQueues = new EnumMap<>(WorkClass.class);
@@ -49,24 +51,35 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
    * @param name the prefix of the thread names
    * @param haltHandler stops the node; called on any thread
    */
-  public EpollEventLoop(String name, Consumer<Throwable> haltHandler, MemoryBudget memoryBudget) {
-    this(name, haltHandler, memoryBudget, TASK_QUANTUM_NANOS);
+  public EpollEventLoop(
+      String name,
+      Consumer<Throwable> haltHandler,
+      MemoryBudget memoryBudget,
+      CpuBudget cpuBudget) {
+    this(name, haltHandler, memoryBudget, cpuBudget, TASK_QUANTUM_NANOS);
   }
 
-  /** Creates a loop that shares its memory budget with no other. */
+  /** Creates a loop that shares its budgets with no other. */
   public EpollEventLoop(String name, Consumer<Throwable> haltHandler) {
     this(name, haltHandler, TASK_QUANTUM_NANOS);
   }
 
   EpollEventLoop(String name, Consumer<Throwable> haltHandler, long taskQuantumNanos) {
-    this(name, haltHandler, new MemoryBudget(Runtime.getRuntime().maxMemory()), taskQuantumNanos);
+    this(
+        name,
+        haltHandler,
+        new MemoryBudget(Runtime.getRuntime().maxMemory()),
+        CpuBudget.createForProcess(),
+        taskQuantumNanos);
   }
 
   private EpollEventLoop(
       String name,
       Consumer<Throwable> haltHandler,
       MemoryBudget memoryBudget,
+      CpuBudget cpuBudget,
       long taskQuantumNanos) {
+    this.cpuBudget = cpuBudget;
     this.memoryBudget = memoryBudget;
     this.haltHandler = haltHandler;
     ThreadFactory threads = new DefaultThreadFactory(name, true);
@@ -102,6 +115,11 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
   @Override
   public MemoryBudget getMemoryBudget() {
     return memoryBudget;
+  }
+
+  @Override
+  public CpuBudget getCpuBudget() {
+    return cpuBudget;
   }
 
   @Override

@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
  * can use the share of another. Thread-safe.
  */
 public final class MemoryBudget {
-  private static final int BURST_HEAP_PERCENT = 24;
+  private static final int BURST_HEAP_PERCENT = 23;
 
   private final Map<MemoryPool, List<MemoryShare>> sharesByPool = new EnumMap<>(MemoryPool.class);
   private final long maxHeapBytes;
@@ -30,7 +30,9 @@ public final class MemoryBudget {
     for (MemoryPool pool : MemoryPool.values()) {
       // Every query reserves a batch of results. If its rows are large, their loads wait instead.
       BooleanSupplier mayAllocate =
-          pool == MemoryPool.RESULT || pool == MemoryPool.ADMIN_RESULT
+          pool == MemoryPool.RESULT
+                  || pool == MemoryPool.ADMIN_RESULT
+                  || pool == MemoryPool.VIEW_RESULT
               ? () -> true
               : hasHeapHeadroom;
       sharesByPool.put(

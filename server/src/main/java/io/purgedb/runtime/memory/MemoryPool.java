@@ -25,6 +25,8 @@ public enum MemoryPool {
   RESULT,
   /** As {@link #RESULT}, for backups, receipts and the other queries that need an admin. */
   ADMIN_RESULT,
+  /** As {@link #RESULT}, for the queries of views, which may wait long for their functions. */
+  VIEW_RESULT,
   /** As {@link #RESULT}, for waiting change feeds, thousands of which one write can wake. */
   FEED,
   /** The large answers of copies, while a coordinator collects them. */
@@ -70,6 +72,7 @@ public enum MemoryPool {
             case BACKLOG, CATCH_UP, MAINTENANCE -> 0;
           };
       case ADMIN_RESULT -> workClass == WorkClass.QUERY ? 6 : 0;
+      case VIEW_RESULT -> workClass == WorkClass.QUERY ? 5 : 0;
       case FEED -> workClass == WorkClass.BULK ? 4 : 0;
       case ANSWER -> workClass == WorkClass.QUERY ? 3 : workClass == WorkClass.BULK ? 2 : 0;
       case BATCH ->

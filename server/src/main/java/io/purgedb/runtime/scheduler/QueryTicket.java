@@ -9,9 +9,10 @@ import java.util.function.BooleanSupplier;
  * @param isContinuation whether it completes a query for which other nodes have already worked, and
  *     so precedes new queries
  * @param isCancelled whether its caller no longer waits for it. Any thread may test that
+ * @param tenantId see {@link TenantIds}
  */
-public record QueryTicket(boolean isContinuation, BooleanSupplier isCancelled) {
-  public static final QueryTicket DEFAULT = new QueryTicket(false, () -> false);
+public record QueryTicket(boolean isContinuation, BooleanSupplier isCancelled, long tenantId) {
+  public static final QueryTicket DEFAULT = new QueryTicket(false, () -> false, TenantIds.ALL);
 
   /** Throws status 503 if the caller no longer waits. */
   public void checkNotCancelled() {

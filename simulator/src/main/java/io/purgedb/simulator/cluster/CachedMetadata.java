@@ -1,11 +1,11 @@
 package io.purgedb.simulator.cluster;
 
-import io.purgedb.transport.LeaseFence;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.transport.LeaseFence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

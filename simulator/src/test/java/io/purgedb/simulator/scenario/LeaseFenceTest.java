@@ -2,13 +2,13 @@ package io.purgedb.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.document.AccessGrant;
 import io.purgedb.coordinator.document.EditCaller;
 import io.purgedb.coordinator.document.WriteRouting;
-import io.purgedb.simulator.cluster.ClusterConfig;
-import io.purgedb.coordinator.document.AccessGrant;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import java.util.List;
@@ -79,7 +79,12 @@ class LeaseFenceTest {
         seed,
         random ->
             new ClusterConfig(
-                4, 1, 1, 4, WriteRouting.LOCAL_COPY, ClusterConfig.createSingleShard(random).worker()));
+                4,
+                1,
+                1,
+                4,
+                WriteRouting.LOCAL_COPY,
+                ClusterConfig.createSingleShard(random).worker()));
   }
 
   private static CompletableFuture<EditResult> editBehindFence(
@@ -87,7 +92,10 @@ class LeaseFenceTest {
     raiseFenceOnMajority(scenario, staleNode);
     CompletableFuture<EditResult> result =
         staleNode.call(
-            () -> staleNode.getClientDocuments(new EditCaller("user", List.of(), false, grant)).edit(scenario.simulation.cluster.getDatabase(), edit));
+            () ->
+                staleNode
+                    .getClientDocuments(new EditCaller("user", List.of(), false, grant))
+                    .edit(scenario.simulation.cluster.getDatabase(), edit));
     scenario.scheduler.runUntil(result::isDone);
     return result;
   }
@@ -99,6 +107,13 @@ class LeaseFenceTest {
         .limit(2)
         .forEach(
             nodeId ->
-                scenario.simulation.cluster.nodes.get(nodeId).metadata.getLeaseFence().raiseTo(FENCE_VERSION));
+                scenario
+                    .simulation
+                    .cluster
+                    .nodes
+                    .get(nodeId)
+                    .metadata
+                    .getLeaseFence()
+                    .raiseTo(FENCE_VERSION));
   }
 }

@@ -27,10 +27,16 @@ public final class HttpEndpoint {
   private final String authorization;
 
   public HttpEndpoint(HttpClient client, String url, String user, String password) {
+    this(
+        client,
+        url,
+        "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8)));
+  }
+
+  private HttpEndpoint(HttpClient client, String url, String authorization) {
     this.client = client;
     this.url = url;
-    this.authorization =
-        "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8));
+    this.authorization = authorization;
   }
 
   public static HttpClient createClient() {
@@ -42,6 +48,10 @@ public final class HttpEndpoint {
 
   public HttpEndpoint withCredentials(String user, String password) {
     return new HttpEndpoint(client, url, user, password);
+  }
+
+  public HttpEndpoint withClient(HttpClient otherClient) {
+    return new HttpEndpoint(otherClient, url, authorization);
   }
 
   public String getAuthorization() {

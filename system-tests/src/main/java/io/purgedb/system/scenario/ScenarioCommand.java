@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       FailoverScenario.class,
       SlowNodeScenario.class,
       OverloadScenario.class,
+      TenantsScenario.class,
       LimitsScenario.class,
       HotDocumentScenario.class,
       ClinicsScenario.class,
