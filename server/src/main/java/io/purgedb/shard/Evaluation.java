@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The local copies that answer one request. They have passed the barrier. */
 public final class Evaluation {
+  /** See {@link ShardMethod.Request#isFirstChoice}. */
+  final boolean isFirstChoice;
+
   private final DatabaseInfo database;
   private final int localNodeId;
   private final List<ShardStore> copies;
@@ -31,7 +34,9 @@ public final class Evaluation {
       List<ShardStore> copies,
       DocumentLoader loader,
       QueryTicket ticket,
+      boolean isFirstChoice,
       EventLoop loop) {
+    this.isFirstChoice = isFirstChoice;
     this.ticket = ticket;
     this.loop = loop;
     this.loader = loader;

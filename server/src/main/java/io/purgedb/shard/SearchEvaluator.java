@@ -57,7 +57,7 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
       if (index.id() == parameters.request().indexId()) {
         Search search = new Search(evaluation, getAnalyzer(index), parameters);
         List<ShardStore> copies = new ArrayList<>(evaluation.getCopies());
-        copies.removeIf(copy -> defersSearches(copy, index.id()));
+        copies.removeIf(copy -> defersSearches(copy, index.id(), evaluation.isFirstChoice));
         return copies.isEmpty()
             ? search.loadPages(List.of())
             : indexes
@@ -78,10 +78,11 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
     return last.analyzer;
   }
 
-  private boolean defersSearches(ShardStore store, long indexId) {
+  private boolean defersSearches(ShardStore store, long indexId, boolean isFirstChoice) {
     ShardCopy copy = findCopy.apply(store.getShard());
     return copy != null
         && copy.defersSearches(
+            isFirstChoice,
             () -> {
               IndexStatus status = indexes.findStatus(store, indexId);
               return status != null && status.pendingChangeCount() > MAX_PENDING_CHANGE_COUNT;

@@ -40,13 +40,18 @@ public record ShardMethod<Q, R>(
   /** So long that a load peak does not multiply the load. */
   private static final long DEFAULT_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** The tenant id shares a varint with the shard count, which is at most 1,024. */
+  /** The tenant id and one flag share a varint with the shard count, which is at most 1,024. */
   private static final int TENANT_ID_SHIFT = 14;
+
+  private static final int FIRST_CHOICE_FLAG = 1 << 13;
 
   /**
    * {@code queryShardCount} counts the shards of the query's messages to all nodes. The answering
    * node must know the legal holds of at least {@code holdVersion}. {@code tenantId} is one of
    * {@link TenantIds}, and must be {@link TenantIds#ALL} below feature level 7.
+   *
+   * @param isFirstChoice whether the caller has tried no other copy, so that this one should
+   *     decline rather than make it wait. It must be false below feature level 7
    */
   public record Request<Q>(
       String databaseName,
@@ -55,6 +60,7 @@ public record ShardMethod<Q, R>(
       BitSet shards,
       int queryShardCount,
       long tenantId,
+      boolean isFirstChoice,
       Q parameters) {
     public Request(DatabaseInfo database, BitSet shards, int queryShardCount, Q parameters) {
       this(
@@ -64,6 +70,7 @@ public record ShardMethod<Q, R>(
           shards,
           queryShardCount,
           TenantIds.ALL,
+          false,
           parameters);
     }
   }
@@ -90,7 +97,10 @@ public record ShardMethod<Q, R>(
               Encoding.writeVarLong(buffer, request.holdVersion());
               writeShards(buffer, request.shards());
               Encoding.writeVarLong(
-                  buffer, request.tenantId() << TENANT_ID_SHIFT | request.queryShardCount());
+                  buffer,
+                  request.tenantId() << TENANT_ID_SHIFT
+                      | (request.isFirstChoice() ? FIRST_CHOICE_FLAG : 0)
+                      | request.queryShardCount());
               parameterCodec.writer().accept(buffer, request.parameters());
             },
             buffer -> readRequest(buffer, parameterCodec));
@@ -153,14 +163,15 @@ public record ShardMethod<Q, R>(
     long databaseId = Encoding.readVarLong(buffer);
     long holdVersion = Encoding.readVarLong(buffer);
     BitSet shards = readShards(buffer);
-    long tenantIdAndCount = Encoding.readVarLong(buffer);
+    long packedFields = Encoding.readVarLong(buffer);
     return new Request<>(
         databaseName,
         databaseId,
         holdVersion,
         shards,
-        (int) (tenantIdAndCount & ((1 << TENANT_ID_SHIFT) - 1)),
-        tenantIdAndCount >>> TENANT_ID_SHIFT,
+        (int) (packedFields & (FIRST_CHOICE_FLAG - 1)),
+        packedFields >>> TENANT_ID_SHIFT,
+        (packedFields & FIRST_CHOICE_FLAG) != 0,
         parameterCodec.reader().apply(buffer));
   }
 

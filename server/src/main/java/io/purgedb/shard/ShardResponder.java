@@ -14,6 +14,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.scheduler.QueryTicket;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.shard.ShardMethod.Request;
 import io.purgedb.shard.ShardMethod.Response;
 import io.purgedb.shard.ShardQuery.Answer;
@@ -129,6 +130,9 @@ public final class ShardResponder {
                 .createReservation(),
             isLocal);
     response.whenComplete((_, _) -> budget.releaseReservation());
+    if (loop.getWorkClass() == WorkClass.QUERY) {
+      response.thenAccept(completed -> recordDeclinedShare(requested, completed));
+    }
     Call<Q, R> call = new Call<>(method, request, ticket, budget);
     List<CompletableFuture<WorkerResult<R>>> results = new ArrayList<>(owners.size());
     for (int workerIndex = 0; workerIndex < owners.size(); workerIndex++) {
@@ -154,6 +158,16 @@ public final class ShardResponder {
         .thenApply(ShardResponder::createResponse)
         .thenAcceptAsync(response::complete, loop::executeHandoff);
     return response;
+  }
+
+  private void recordDeclinedShare(BitSet requestedShards, Response<?> response) {
+    int declinedCount = requestedShards.cardinality() - response.deferredShards().cardinality();
+    for (Answer<?> answer : response.answers()) {
+      declinedCount -= answer.shards().cardinality();
+    }
+    rpc.getQueryQueueMeter()
+        .recordResponse(
+            (double) declinedCount / Math.max(1, requestedShards.cardinality()), loop.getNanos());
   }
 
   private static <R> Response<R> createResponse(List<WorkerResult<R>> results) {
@@ -229,7 +243,8 @@ public final class ShardResponder {
         new DocumentLoader(
             loop, ticket, database.getHolds(), (double) copies.size() / request.queryShardCount());
     Evaluation evaluation =
-        new Evaluation(database, rpc.getLocalNodeId(), copies, loader, ticket, loop);
+        new Evaluation(
+            database, rpc.getLocalNodeId(), copies, loader, ticket, request.isFirstChoice(), loop);
     long[] integrityIds = getIntegrityIds(copies);
     return evaluator
         .evaluate(evaluation, request.parameters())

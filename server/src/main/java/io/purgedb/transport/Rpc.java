@@ -203,13 +203,16 @@ public final class Rpc implements Network.Listener {
 
   /**
    * Returns whether {@code nodeId} was down so recently that other nodes should be preferred. If
-   * all peers were, the outage was this node's.
+   * most peers were, the outage was that of this node or its zone.
    */
   public boolean hasJustReturned(int nodeId, long nowNanos) {
     return nodeId != localNodeId
         && FailureDetector.wasRecentlyDown(peers.getPeer(nodeId), nowNanos)
-        && !peers.getAll().stream()
-            .allMatch(peer -> FailureDetector.wasRecentlyDown(peer, nowNanos));
+        && 2
+                * peers.getAll().stream()
+                    .filter(peer -> FailureDetector.wasRecentlyDown(peer, nowNanos))
+                    .count()
+            <= peers.getAll().size();
   }
 
   @Override

@@ -11,8 +11,35 @@ import io.purgedb.testing.SimulatedNetwork;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RpcTest {
+  @ParameterizedTest
+  @CsvSource({"2, true", "4, false"})
+  void returningPeersAreAvoidedUnlessTheLocalZoneWasCutOff(int cutOffCount, boolean isAvoided) {
+    Scheduler scheduler = new Scheduler(1);
+    SimulatedNetwork network = new SimulatedNetwork(scheduler);
+    Method<Long, Long> echo = new Method<>(MethodId.PROPOSE_EDITS, Codec.LONG, Codec.LONG);
+    SimulatedEventLoop callerLoop = scheduler.createLoop();
+    Rpc caller = new Rpc(callerLoop, network.createEndpoint(0, 0, callerLoop));
+    for (int nodeId = 1; nodeId < 6; nodeId++) {
+      SimulatedEventLoop loop = scheduler.createLoop();
+      new Rpc(loop, network.createEndpoint(nodeId, 0, loop))
+          .register(echo, request -> completedFuture(request));
+      if (nodeId <= cutOffCount) {
+        network.block(0, nodeId);
+      }
+      caller.call(nodeId, echo, 0L, Duration.ofSeconds(1).toNanos());
+    }
+    scheduler.runFor(Duration.ofSeconds(5));
+
+    network.heal();
+    scheduler.runUntil(() -> caller.isResponsive(1));
+
+    assertThat(caller.hasJustReturned(1, callerLoop.getNanos())).isEqualTo(isAvoided);
+  }
+
   @Test
   void responseThatCannotBeEncodedFailsOnlyItsCall() {
     Scheduler scheduler = new Scheduler(1);

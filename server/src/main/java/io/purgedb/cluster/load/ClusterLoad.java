@@ -17,6 +17,11 @@ public record ClusterLoad(
     return reports.get(localNodeId);
   }
 
+  /** Other nodes send reports only from feature level 7. */
+  public boolean hasPeerReports() {
+    return reports.size() > 1;
+  }
+
   public int getLocalWeight() {
     LoadReport report = findLocalReport();
     return report == null ? LoadReport.FULL_WEIGHT : report.weight();

@@ -196,7 +196,8 @@ public final class LoadMonitor {
         (int)
             (loopDelayMicros
                 + loads.stream().mapToInt(QueryLoad::latencyMicros).average().orElseThrow()),
-        (float) loads.stream().mapToDouble(QueryLoad::spareShare).min().orElseThrow());
+        (float) loads.stream().mapToDouble(QueryLoad::spareShare).min().orElseThrow(),
+        (float) loads.stream().mapToDouble(QueryLoad::answeredShare).min().orElseThrow());
   }
 
   private void logChange(LoadReport report) {

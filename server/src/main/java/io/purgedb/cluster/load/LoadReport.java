@@ -57,9 +57,10 @@ public record LoadReport(
    *
    * @param latencyMicros the recent time from the arrival of a query at the socket to its answer
    * @param spareShare the share of the workers' time that reads and writes leave, from 0 to 1
+   * @param answeredShare the share of the recently requested shards that the node did not decline
    */
-  public record QueryLoad(int latencyMicros, float spareShare) {
-    public static final QueryLoad IDLE = new QueryLoad(0, 1);
+  public record QueryLoad(int latencyMicros, float spareShare, float answeredShare) {
+    public static final QueryLoad IDLE = new QueryLoad(0, 1, 1);
 
     /**
      * This latency halves the capacity. A steeper fall oscillates; see journal/placement-width.md.
@@ -71,7 +72,7 @@ public record LoadReport(
     /** Returns a positive number, to which the node's share of queries should be proportional. */
     public double computeCapacity() {
       double slowdown = 1 + latencyMicros / REFERENCE_LATENCY_MICROS;
-      return Math.max(MIN_SPARE_SHARE, spareShare) / slowdown;
+      return Math.max(MIN_SPARE_SHARE, spareShare * answeredShare) / slowdown;
     }
   }
 
@@ -82,6 +83,7 @@ public record LoadReport(
         .writeInt(report.delays.roundTripMicros)
         .writeInt(report.queryLoad.latencyMicros)
         .writeFloat(report.queryLoad.spareShare)
+        .writeFloat(report.queryLoad.answeredShare)
         .writeByte(
             switch (report.slowResource) {
               case null -> 0;
@@ -99,7 +101,7 @@ public record LoadReport(
   private static LoadReport read(ByteBuf buffer) {
     return new LoadReport(
         new Delays(buffer.readInt(), buffer.readInt(), buffer.readInt()),
-        new QueryLoad(buffer.readInt(), buffer.readFloat()),
+        new QueryLoad(buffer.readInt(), buffer.readFloat(), buffer.readFloat()),
         switch (buffer.readByte()) {
           case 1 -> Resource.CPU;
           case 2 -> Resource.DISK;

@@ -85,8 +85,8 @@ public final class WorkerProbe {
                 TimeUnit.NANOSECONDS.toMicros(queryQueue.estimateLatencyNanos(nowNanos)),
                 0,
                 Integer.MAX_VALUE),
-            (float)
-                (queryLoad.spareShare() + sampleWeight * (spareShare - queryLoad.spareShare())));
+            (float) (queryLoad.spareShare() + sampleWeight * (spareShare - queryLoad.spareShare())),
+            (float) queryQueue.estimateAnsweredShare(nowNanos));
     lastSampleNanos = nowNanos;
     lastCompetingNanos = competingNanos;
   }

@@ -24,14 +24,21 @@ record LoadBalance(ClusterLoad load, long seed) {
   private static final int BACKLOG_LATENCY_MICROS = 1_000_000;
 
   /**
-   * Adds the nodes whose queries wait as in a backlog. One that holds them and answers none, as in
-   * a catch-up, sends no notice, and would let an overload pass on to the other copies.
+   * Adds the nodes whose queries wait as in a backlog, and those that decline most of what the
+   * others answer. Such a node, as in a catch-up, sends no notice, and would let an overload pass
+   * on to the other copies.
    */
   void addStalledNodes(BitSet nodeIds) {
+    double meanAnsweredShare =
+        load.reports().values().stream()
+            .mapToDouble(report -> report.queryLoad().answeredShare())
+            .average()
+            .orElse(0);
     load.reports()
         .forEach(
             (nodeId, report) -> {
-              if (report.queryLoad().latencyMicros() > BACKLOG_LATENCY_MICROS) {
+              if (report.queryLoad().latencyMicros() > BACKLOG_LATENCY_MICROS
+                  || report.queryLoad().answeredShare() < meanAnsweredShare / 2) {
                 nodeIds.set(nodeId);
               }
             });

@@ -219,7 +219,8 @@ public final class ShardRouter {
               isRetry.getAndSet(true)
                   ? new Attempt<>(this, shards, firstAttempt.avoidedNodes)
                       .callNodes(shards, new BitSet(), result)
-                  : new Call<>(firstAttempt, nodeId, shards, new BitSet()).start(result));
+                  : new Call<>(firstAttempt, nodeId, shards, new BitSet())
+                      .start(result, load.hasPeerReports()));
     }
 
     /** Fails the query if the node has no memory for {@code answers} and those to come. */
@@ -349,7 +350,8 @@ public final class ShardRouter {
       List<CompletableFuture<List<Answer<R>>>> futures = new ArrayList<>(assignment.size());
       assignment.forEach(
           (nodeId, nodeShards) ->
-              futures.add(new Call<>(this, nodeId, nodeShards, excludedNodes).start(parent)));
+              futures.add(
+                  new Call<>(this, nodeId, nodeShards, excludedNodes).start(parent, false)));
       return Futures.concatenateAll(futures);
     }
 
@@ -390,7 +392,8 @@ public final class ShardRouter {
       this.excludedNodes = excludedNodes;
     }
 
-    CompletableFuture<List<Answer<R>>> start(CompletableFuture<?> parent) {
+    /** See {@link Request#isFirstChoice}. */
+    CompletableFuture<List<Answer<R>>> start(CompletableFuture<?> parent, boolean isFirstChoice) {
       Request<Q> request =
           new Request<>(
               query.database().name(),
@@ -399,6 +402,7 @@ public final class ShardRouter {
               shards,
               query.shards().cardinality(),
               execution.context.tenantId,
+              isFirstChoice,
               query.createParameters().apply(shards));
       boolean isProbe = attempt.isSlow(nodeId) && !health.isAvoided(nodeId, startNanos);
       health.recordRequest(nodeId, startNanos);

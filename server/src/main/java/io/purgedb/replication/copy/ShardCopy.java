@@ -233,13 +233,13 @@ public final class ShardCopy {
 
   /**
    * Returns whether a peer should go on answering searches after a catch-up of this copy, which is
-   * so until {@code hasIndexBacklog} is first false. Only the first copy defers, so one always
-   * answers.
+   * so until {@code hasIndexBacklog} is first false. Once the caller has tried another copy, only
+   * the first copy defers, so one always answers.
    */
-  public boolean defersSearches(BooleanSupplier hasIndexBacklog) {
+  public boolean defersSearches(boolean isFirstChoice, BooleanSupplier hasIndexBacklog) {
     mayHaveIndexBacklog = mayHaveIndexBacklog && hasIndexBacklog.getAsBoolean();
     return mayHaveIndexBacklog
-        && copyIndex == 0
+        && (isFirstChoice || copyIndex == 0)
         && links.stream().anyMatch(PeerLink::isPeerCurrent);
   }
 

@@ -36,6 +36,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every node routes global queries, and serves calls in order, each in the same time. */
 class QueryOverloadTest {
@@ -138,6 +139,41 @@ class QueryOverloadTest {
 
     assertThat(successCount / 6.0).isGreaterThan(0.9 * CAPACITY * 2 / COPY_COUNT);
     assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofSeconds(8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  void overloadCostsOnlyTheCapacityOfAZoneThatDeclinesItsCalls(int declineMillis) {
+    startNodes(12, true);
+    startLoadReports();
+    nodes.stream()
+        .filter(node -> node.id % COPY_COUNT == 0)
+        .forEach(node -> node.barrierNanos = TimeUnit.MILLISECONDS.toNanos(declineMillis));
+    offerQueries(1.5 * CAPACITY, 12, nodes);
+    offerQueries(1.5 * CAPACITY, 6, nodes);
+
+    assertThat(successCount / 6.0).isGreaterThan(0.9 * CAPACITY * 2 / COPY_COUNT);
+    assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void zoneThatDeclinesItsCallsGetsFewOfThemUntilItAnswers() {
+    startNodes(12, true);
+    startLoadReports();
+    Node returningNode = nodes.getFirst();
+    returningNode.barrierNanos = 1;
+    offerQueries(CAPACITY / 2, 2, nodes);
+    returningNode.receivedCount = 0;
+    offerQueries(CAPACITY / 2, 10, nodes);
+    double fairCount = CAPACITY / 2 * 10 / COPY_COUNT;
+    assertThat(returningNode.receivedCount / fairCount).isLessThan(0.4);
+
+    returningNode.barrierNanos = 0;
+    offerQueries(CAPACITY / 2, 2, nodes);
+    returningNode.receivedCount = 0;
+    offerQueries(CAPACITY / 2, 10, nodes);
+
+    assertThat(returningNode.receivedCount / fairCount).isGreaterThan(0.8);
   }
 
   @Test
@@ -338,6 +374,10 @@ class QueryOverloadTest {
     private CompletableFuture<Response<Integer>> receiveCall(Request<Integer> request) {
       receivedCount++;
       CompletableFuture<Response<Integer>> response = new CompletableFuture<>();
+      response.thenAccept(
+          completed ->
+              rpc.getQueryQueueMeter()
+                  .recordResponse(completed.answers().isEmpty() ? 1 : 0, loop.getNanos()));
       if (scheduler.getNanos() < declineEndNanos) {
         response.complete(new Response<>(List.of()));
       } else if (barrierNanos > 0) {

@@ -106,9 +106,9 @@ class ShardRouterTest {
     // The capacities are 0.25, 1 and 0.5.
     setQueryLoads(
         Map.of(
-            nodeIds.get(0), new QueryLoad(120_000, 1),
-            nodeIds.get(1), new QueryLoad(0, 1),
-            nodeIds.get(2), new QueryLoad(0, 0.5f)));
+            nodeIds.get(0), new QueryLoad(120_000, 1, 1),
+            nodeIds.get(1), new QueryLoad(0, 1, 1),
+            nodeIds.get(2), new QueryLoad(0, 0.5f, 1)));
     assertThat(nodeIds.get(0)).isZero();
 
     int[] counts = new int[CLUSTER_SIZE];
@@ -125,7 +125,7 @@ class ShardRouterTest {
   void similarLoadsChangeNoRoute() {
     Map<Integer, Integer> expected = routeAll(_ -> ShardQuery.ANY_COPY);
 
-    setQueryLoads(Map.of(0, new QueryLoad(2_000, 1), 4, new QueryLoad(0, 0.9f)));
+    setQueryLoads(Map.of(0, new QueryLoad(2_000, 1, 1), 4, new QueryLoad(0, 0.9f, 1)));
 
     for (int count = 0; count < 100; count++) {
       assertThat(routeRequest(_ -> ShardQuery.ANY_COPY)).isEqualTo(expected);
@@ -136,7 +136,7 @@ class ShardRouterTest {
   void roundsOfOneRequestUseTheSameCopies() {
     for (int count = 0; count < 50; count++) {
       QueryContext context = new QueryContext(() -> {}, () -> true);
-      setQueryLoads(Map.of(0, new QueryLoad(120_000, 1)));
+      setQueryLoads(Map.of(0, new QueryLoad(120_000, 1, 1)));
       Map<Integer, Integer> firstRound = routeAll(_ -> ShardQuery.ANY_COPY, context);
 
       setQueryLoads(Map.of());

@@ -2,6 +2,8 @@ package io.purgedb.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.load.ClusterLoad;
+import io.purgedb.cluster.load.LoadReport;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.node.Worker;
@@ -9,47 +11,73 @@ import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.shard.SearchProtocol;
 import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class SearchAfterCatchUpTest {
-  private final Scenario scenario = new Scenario(1, SearchAfterCatchUpTest::createConfig);
+  private Scenario scenario = new Scenario(1, random -> createConfig(random, 3, 1));
 
   @Test
   void peerAnswersUntilTheFirstCopyHasIndexedItsCatchUp() {
-    scenario.network.isolate(scenario.first.id);
-    for (int index = 0; index < 600; index++) {
+    catchUpCopy(scenario.first);
+
+    assertThat(listCalledNodeIds(scenario.first)).isNotEmpty();
+    scenario.runForSeconds(10);
+    assertThat(listCalledNodeIds(scenario.first)).isEmpty();
+  }
+
+  @Test
+  void anyCopyWithAnIndexBacklogDeclinesASearchThatHasTriedNoOther() {
+    scenario = new Scenario(1, random -> createConfig(random, 6, 2));
+    SimulatedNode node = scenario.third;
+    LoadReport report =
+        new LoadReport(
+            new LoadReport.Delays(0, 0, 0), LoadReport.QueryLoad.IDLE, null, 100, 0, false, 0, 0);
+    ClusterLoad load =
+        new ClusterLoad(node.id, Map.of(node.id, report, scenario.first.id, report), true);
+    node.getWorkers().forEach(worker -> worker.getQueryWorker().applyLoad(load));
+    catchUpCopy(node);
+
+    assertThat(listCalledNodeIds(node)).containsAnyOf(scenario.first.id, scenario.second.id);
+    scenario.runForSeconds(10);
+    assertThat(listCalledNodeIds(node)).doesNotContain(scenario.first.id, scenario.second.id);
+  }
+
+  private void catchUpCopy(SimulatedNode node) {
+    scenario.network.isolate(node.id);
+    for (int index = 0; index < 600 * scenario.simulation.cluster.config.shardCount(); index++) {
       scenario.saveEdit(scenario.second, scenario.createUpdate("other" + index + "zq", null));
     }
     scenario.network.heal();
-    scenario.scheduler.runUntil(
-        () -> Scenario.getCopy(scenario.first).store().getStatistics().documentCount() > 600);
-    scenario.scheduler.runUntil(
-        () -> Scenario.getState(scenario.first) == CopyStatus.State.SERVING);
+    scenario.scheduler.runUntil(() -> countDocuments(node) == countDocuments(scenario.second));
+    scenario.scheduler.runUntil(() -> Scenario.getState(node) == CopyStatus.State.SERVING);
+  }
 
-    assertThat(listCalledNodeIds()).isNotEmpty();
-    scenario.runForSeconds(10);
-    assertThat(listCalledNodeIds()).isEmpty();
+  private static long countDocuments(SimulatedNode node) {
+    return Scenario.getCopy(node).store().getStatistics().documentCount();
   }
 
   /** With the default limits, the catch-up ends before the background indexing starts. */
-  private static ClusterConfig createConfig(RandomGenerator random) {
+  private static ClusterConfig createConfig(RandomGenerator random, int nodeCount, int shardCount) {
     ClusterConfig base = ClusterConfig.createSingleShard(random);
     Worker.Config worker =
         new Worker.Config(base.worker().store(), ReplicationConfig.DEFAULT, IndexConfig.DEFAULT);
-    return new ClusterConfig(3, 1, 1, base.revsLimit(), WriteRouting.LOCAL_COPY, worker);
+    return new ClusterConfig(
+        nodeCount, 1, shardCount, base.revsLimit(), WriteRouting.LOCAL_COPY, worker);
   }
 
-  /** Searches through the first node, and returns the other nodes that it asks. */
-  private List<Integer> listCalledNodeIds() {
+  /** Searches through {@code node}, and returns the other nodes that it asks. */
+  private List<Integer> listCalledNodeIds(SimulatedNode node) {
     List<Integer> nodeIds = new ArrayList<>();
     scenario.network.setFilter(
         (_, targetId, message) ->
             Scenario.getMethodId(message) != SearchProtocol.METHOD.method().id()
                 || nodeIds.add(targetId));
-    assertThat(scenario.scheduler.await(scenario.client.searchAll(scenario.first))).isTrue();
+    assertThat(scenario.scheduler.await(scenario.client.searchAll(node))).isTrue();
     return nodeIds;
   }
 }
