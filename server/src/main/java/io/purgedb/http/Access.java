@@ -12,6 +12,10 @@ public enum Access {
   MEMBER,
   /** An administrator of the route's database, or an eraser of the partition in its path. */
   ERASER,
+  /**
+   * An administrator of the route's database, or one of its consumers with the name in the path.
+   */
+  CONSUMER,
   /** An administrator of the route's database. */
   DATABASE_ADMIN,
   /** A user with the role {@code _metrics}, which grants nothing else. */

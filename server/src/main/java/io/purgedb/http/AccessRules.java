@@ -70,6 +70,12 @@ final class AccessRules {
     if (!isUserDatabase && security.isAdmin(caller)) {
       return true;
     }
+    if (!isUserDatabase && route.access() == Access.CONSUMER && security.isConsumer(caller)) {
+      if (!requireAccount(caller).name().equals(request.getSegments().get(2))) {
+        throw DatabaseException.createForbidden("You may use only the consumer with your name.");
+      }
+      return false;
+    }
     Partition partition =
         database.isPartitioned()
             ? RoutePermissions.findPartition(route, request.getSegments())

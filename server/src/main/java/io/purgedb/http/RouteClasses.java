@@ -23,6 +23,8 @@ final class RouteClasses {
           "/{db}/_revs_diff",
           "/{db}/_purge_diff",
           "/{db}/_changes",
+          "/{db}/_purge_consumers/{name}/events",
+          "/{db}/_purge_consumers/{name}/compare",
           "/{db}/_backup/states");
 
   /** These carry the documents of a restore, which must not delay reads. */
@@ -41,6 +43,7 @@ final class RouteClasses {
     boolean isAdminQuery =
         (workClass == WorkClass.QUERY || workClass == WorkClass.BULK)
             && (access == Access.DATABASE_ADMIN
+                || (access == Access.CONSUMER && workClass != WorkClass.BULK)
                 || access == Access.BACKUP
                 || access == Access.SERVER_ADMIN);
     return workClass != WorkClass.CONTROL && !isAdminQuery && !PURGE_PATTERNS.contains(pattern);

@@ -105,7 +105,8 @@ public final class RouteParameters {
       case "/{db}/_design/{name}/_nouveau/{index}" -> SEARCH;
       case "/{db}/_index" -> isRead ? Set.of("skip", "limit") : Set.of();
       case "/{db}/_purge_consumers/{name}" ->
-          route.method().equals(HttpMethod.DELETE) ? Set.of("destroyed") : Set.of();
+          route.method().equals(HttpMethod.DELETE) ? Set.of("destroyed") : Set.of("ranges");
+      case "/{db}/_purge_consumers/{name}/events" -> Set.of("limit");
       case "/{db}/_purge_consumers/{name}/purges" -> Set.of("cursor", "limit");
       case "/{db}/_find", "/{db}/_explain", "/{db}/_aggregate" -> Set.of("partition");
       case "/{db}/_revs_diff",

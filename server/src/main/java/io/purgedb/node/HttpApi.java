@@ -138,7 +138,7 @@ final class HttpApi {
     new LegalHoldRoutes(new LegalHoldService(loops.getFirst(), metadata, erasures)).addTo(routes);
     new ErasureFieldRoutes(metadata).addTo(routes);
     new ComplianceRoutes(metadata).addTo(routes);
-    new PurgeFeedRoutes(new PurgeFeed(workers.stream().map(Worker::getParts).toList()))
+    new PurgeFeedRoutes(new PurgeFeed(workers.stream().map(Worker::getParts).toList()), queries)
         .addTo(routes);
     List<Replication> replications = workers.stream().map(Worker::getReplication).toList();
     BackupService backups =

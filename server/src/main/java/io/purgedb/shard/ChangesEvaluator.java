@@ -127,24 +127,31 @@ public final class ChangesEvaluator
   }
 
   public static final ShardMethod<Parameters, List<ShardChanges>> METHOD =
-      ShardMethod.create(
-              MethodId.READ_CHANGES,
-              new Codec<>(
-                  (buffer, parameters) -> {
-                    Encoding.writeList(buffer, parameters.ranges(), ShardRange::write);
-                    parameters.filter().write(buffer.writeBoolean(parameters.includesBodies()));
-                    buffer.writeBoolean(parameters.isDescending());
-                  },
-                  buffer ->
-                      new Parameters(
-                          Encoding.readList(buffer, ShardRange::read),
-                          buffer.readBoolean(),
-                          ChangeFilter.read(buffer),
-                          buffer.readBoolean())),
-              Codec.createForList(ShardChanges::write, ShardChanges::read))
-          .withResultSize(
-              results -> results.stream().mapToLong(ShardChanges::computeSizeBytes).sum())
-          .withAffinity(ShardMethod.CopyAffinity.WEAK);
+      createMethod(MethodId.READ_CHANGES);
+
+  /** Includes the documents whose reads a legal hold blocks. It needs feature level 7. */
+  public static final ShardMethod<Parameters, List<ShardChanges>> METHOD_WITH_BLOCKED =
+      createMethod(MethodId.READ_CHANGES_WITH_BLOCKED);
+
+  private static ShardMethod<Parameters, List<ShardChanges>> createMethod(MethodId id) {
+    return ShardMethod.create(
+            id,
+            new Codec<>(
+                (buffer, parameters) -> {
+                  Encoding.writeList(buffer, parameters.ranges(), ShardRange::write);
+                  parameters.filter().write(buffer.writeBoolean(parameters.includesBodies()));
+                  buffer.writeBoolean(parameters.isDescending());
+                },
+                buffer ->
+                    new Parameters(
+                        Encoding.readList(buffer, ShardRange::read),
+                        buffer.readBoolean(),
+                        ChangeFilter.read(buffer),
+                        buffer.readBoolean())),
+            Codec.createForList(ShardChanges::write, ShardChanges::read))
+        .withResultSize(results -> results.stream().mapToLong(ShardChanges::computeSizeBytes).sum())
+        .withAffinity(ShardMethod.CopyAffinity.WEAK);
+  }
 
   /** For a reader with a position in one copy only, all of whose rows another copy would repeat. */
   public static final ShardMethod<Parameters, List<ShardChanges>> PINNED_METHOD =
@@ -167,12 +174,22 @@ public final class ChangesEvaluator
   private final IndexManager indexes;
   private final ChangeCursors cursors;
   private final PeerPositions peerPositions;
+  private final boolean readsBlockedDocuments;
 
   public ChangesEvaluator(
-      IndexManager indexes, ChangeCursors cursors, PeerPositions peerPositions) {
+      IndexManager indexes,
+      ChangeCursors cursors,
+      PeerPositions peerPositions,
+      boolean readsBlockedDocuments) {
+    this.readsBlockedDocuments = readsBlockedDocuments;
     this.indexes = indexes;
     this.peerPositions = peerPositions;
     this.cursors = cursors;
+  }
+
+  @Override
+  public boolean readsBlockedDocuments() {
+    return readsBlockedDocuments;
   }
 
   @Override

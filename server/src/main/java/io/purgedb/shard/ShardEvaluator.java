@@ -27,6 +27,13 @@ public interface ShardEvaluator<Q, R> {
     return requiresSavedState(parameters);
   }
 
+  /**
+   * Returns whether the caller receives the documents whose reads a hold blocks, and omits them.
+   */
+  default boolean readsBlockedDocuments() {
+    return false;
+  }
+
   /** Returns false if the result does not depend on {@code key}. */
   default boolean readsKey(Q parameters, DocumentKey key) {
     return true;

@@ -10,6 +10,7 @@ import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.CopyRules;
 import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.ChangeConfirmation;
+import io.purgedb.rule.HoldSet;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.memory.MemoryPool;
@@ -241,7 +242,10 @@ public final class ShardResponder {
     }
     DocumentLoader loader =
         new DocumentLoader(
-            loop, ticket, database.getHolds(), (double) copies.size() / request.queryShardCount());
+            loop,
+            ticket,
+            evaluator.readsBlockedDocuments() ? HoldSet.NONE : database.getHolds(),
+            (double) copies.size() / request.queryShardCount());
     Evaluation evaluation =
         new Evaluation(
             database, rpc.getLocalNodeId(), copies, loader, ticket, request.isFirstChoice(), loop);

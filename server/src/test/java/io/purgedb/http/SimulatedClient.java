@@ -38,6 +38,10 @@ public record SimulatedClient(
     return sendRequest(HttpMethod.POST, uri, body);
   }
 
+  public Reply sendPut(String uri, String body) {
+    return sendRequest(HttpMethod.PUT, uri, body);
+  }
+
   public Reply sendDelete(String uri) {
     return sendRequest(HttpMethod.DELETE, uri, "");
   }

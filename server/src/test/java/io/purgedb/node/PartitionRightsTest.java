@@ -223,6 +223,36 @@ final class PartitionRightsTest {
   }
 
   @Test
+  void consumerMayUseOnlyTheFeedWithItsName() throws Exception {
+    Map<String, String> consumer = cluster.createUser("mirror", "feed");
+    sendRequest(ADMIN, "PUT", "/_security", "{\"consumers\":{\"roles\":[\"feed\",\"_public\"]}}")
+        .expectStatus(200);
+    String feed = "/_purge_consumers/mirror";
+    sendRequest(ADMIN, "PUT", "/_purge_consumers/x", "").expectStatus(201);
+
+    String cursor =
+        sendRequest(consumer, "PUT", feed + "?ranges=1", "")
+            .expectStatus(201)
+            .at("/cursors/0")
+            .stringValue();
+    String body = "{\"cursor\":\"" + cursor + "\"}";
+
+    assertThat(
+            sendRequest(consumer, "POST", feed + "/events", body)
+                .expectStatus(200)
+                .findValuesAsString("id"))
+        .containsExactlyInAnyOrder(FOREIGN_ID, "other:" + FOREIGN_TEXT, "own:x");
+    sendRequest(consumer, "PUT", feed + "/checkpoint", body).expectStatus(200);
+    sendRequest(consumer, "DELETE", feed + "?destroyed=true", "").expectStatus(403);
+    sendRequest(auditor, "POST", "/_purge_consumers/auditor/events", body).expectStatus(403);
+    sendRequest(ANONYMOUS, "POST", feed + "/events", body).expectStatus(401);
+    for (Route route : listDatabaseRoutes()) {
+      Reply reply = sendToRoute(consumer, route, "own", "", "{}");
+      assertThat(reply.getStatus()).as("%s", reply.response()).isIn(401, 403);
+    }
+  }
+
+  @Test
   void publicReadOnlyDatabaseRefusesAnonymousWrites() throws Exception {
     sendRequest(ADMIN, "PUT", "/_security", "{\"read_only_members\":{\"roles\":[\"_public\"]}}")
         .expectStatus(200);

@@ -127,6 +127,7 @@ public final class ChangeFeed {
   private boolean hasSkippedPass;
 
   private @Nullable RowFilter rowFilter;
+  private boolean includesBlocked;
 
   /** The token of the row at the limit, if the row filter has accepted further ones. */
   private byte @Nullable [] limitToken;
@@ -229,6 +230,12 @@ public final class ChangeFeed {
   /** Call it before the first read, on a feed with bodies and with a token for every row. */
   public ChangeFeed setRowFilter(RowFilter filter) {
     rowFilter = filter;
+    return this;
+  }
+
+  /** Lets the feed return the documents whose reads a legal hold blocks. Needs feature level 7. */
+  public ChangeFeed includeBlockedDocuments() {
+    includesBlocked = true;
     return this;
   }
 
@@ -349,6 +356,9 @@ public final class ChangeFeed {
   /** The first sync of a partition gets positions in the other copies only with its last page. */
   private ShardMethod<ChangesEvaluator.Parameters, List<ShardChanges>> selectMethod(
       ShardPosition start) {
+    if (includesBlocked) {
+      return ChangesEvaluator.METHOD_WITH_BLOCKED;
+    }
     return options.filter().partition() != null
             && Arrays.stream(start.sequences()).filter(sequence -> sequence != 0).count() == 1
         ? ChangesEvaluator.PINNED_METHOD

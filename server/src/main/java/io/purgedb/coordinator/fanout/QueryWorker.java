@@ -15,6 +15,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.script.ScriptQueue;
 import io.purgedb.shard.AggregateEvaluator;
 import io.purgedb.shard.BlockedDocuments;
+import io.purgedb.shard.BlockedIdsEvaluator;
 import io.purgedb.shard.ChangeNotifier;
 import io.purgedb.shard.ChangesEvaluator;
 import io.purgedb.shard.ErasedSelectorEvaluator;
@@ -113,8 +114,12 @@ public final class QueryWorker {
     // A listing needs no barrier: a change that the copy still lacks gets a later sequence.
     responder.register(PeerPositions.METHOD, peerPositions, servingCheck);
     responder.register(
-        ChangesEvaluator.METHOD, new ChangesEvaluator(indexes, cursors, peerPositions));
+        ChangesEvaluator.METHOD, new ChangesEvaluator(indexes, cursors, peerPositions, false));
+    responder.register(
+        ChangesEvaluator.METHOD_WITH_BLOCKED,
+        new ChangesEvaluator(indexes, cursors, peerPositions, true));
     BlockedDocuments blockedDocuments = new BlockedDocuments(indexes);
+    responder.register(BlockedIdsEvaluator.METHOD, new BlockedIdsEvaluator(blockedDocuments));
     responder.register(
         PartitionSummaryEvaluator.METHOD,
         new PartitionSummaryEvaluator(indexes, cursors, blockedDocuments));

@@ -47,6 +47,15 @@ record FeedCursor(Registration registration, List<ShardCursor> shards) {
     }
   }
 
+  /** Returns the token of the registration that issued {@code text}, or throws status 400. */
+  static long parseToken(String text) {
+    try {
+      return Unpooled.wrappedBuffer(Base64.getUrlDecoder().decode(text)).getLong(1);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+      throw createFormatError();
+    }
+  }
+
   String formatText() {
     ByteBuf buffer = Unpooled.buffer().writeByte(VERSION).writeLong(registration.token());
     for (ShardCursor shard : shards) {
@@ -91,7 +100,7 @@ record FeedCursor(Registration registration, List<ShardCursor> shards) {
     return Checksums.computeCrc32c(bytes, 0, length);
   }
 
-  private static DatabaseException createFormatError() {
+  static DatabaseException createFormatError() {
     return DatabaseException.createBadRequest("The cursor is malformed.");
   }
 }

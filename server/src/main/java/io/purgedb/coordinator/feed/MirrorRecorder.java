@@ -20,10 +20,13 @@ record MirrorRecorder(MetadataService metadata, DatabaseInfo database) {
   }
 
   CompletableFuture<?> markConsistent(Registration registration) {
-    String token = Long.toString(registration.token());
-    return token.equals(findToken(registration.name()))
+    return isConsistent(registration)
         ? completedFuture(null)
-        : setToken(registration.name(), token);
+        : setToken(registration.name(), Long.toString(registration.token()));
+  }
+
+  boolean isConsistent(Registration registration) {
+    return Long.toString(registration.token()).equals(findToken(registration.name()));
   }
 
   CompletableFuture<?> removeMirror(String name) {

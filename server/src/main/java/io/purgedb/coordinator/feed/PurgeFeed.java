@@ -17,6 +17,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Method;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -92,7 +93,62 @@ public final class PurgeFeed {
                                 .recordMirror(registration)
                                 .thenApply(_ -> next))
                     .thenCompose(
-                        next -> createFirstCursor(next.getCurrentState(database), registration)));
+                        next ->
+                            createFirstCursor(
+                                next.getCurrentState(database), registration, ShardRange.ALL)));
+  }
+
+  /**
+   * Returns a first cursor for {@code range} in place of {@code lostCursor}. The first range that
+   * asks replaces the registration, and the others join the new one until its reseed has ended.
+   */
+  public CompletableFuture<String> restartRange(
+      DatabaseInfo database, String name, String lostCursor, ShardRange range) {
+    long lostToken = FeedCursor.parseToken(lostCursor);
+    return joinOrRegister(database, name, lostToken, range)
+        .exceptionallyCompose(
+            failure -> {
+              DatabaseException.requireStatus(failure, 412);
+              return joinOrRegister(database, name, lostToken, range);
+            });
+  }
+
+  private CompletableFuture<String> joinOrRegister(
+      DatabaseInfo database, String name, long lostToken, ShardRange range) {
+    return metadata
+        .readLatest()
+        .thenCompose(
+            latest -> {
+              DatabaseInfo current = latest.getCurrentState(database);
+              Registration registration = Registration.findByName(current, name);
+              if (registration == null) {
+                return registerConsumer(current, name);
+              }
+              // A first cursor skips purges, which is safe only while receipts name the consumer.
+              if (registration.token() == lostToken
+                  || new MirrorRecorder(metadata, current).isConsistent(registration)) {
+                return replaceRegistration(current, registration);
+              }
+              return createFirstCursor(current, registration, range)
+                  .exceptionallyCompose(
+                      failure -> {
+                        DatabaseException.requireStatus(failure, 410);
+                        return replaceRegistration(current, registration);
+                      });
+            });
+  }
+
+  private CompletableFuture<String> replaceRegistration(
+      DatabaseInfo database, Registration registration) {
+    return removeRegistration(database, registration)
+        .thenCompose(_ -> registerConsumer(database, registration.name()));
+  }
+
+  private CompletableFuture<?> removeRegistration(
+      DatabaseInfo database, Registration registration) {
+    return new MirrorRecorder(metadata, database)
+        .recordMirror(registration)
+        .thenCompose(_ -> setConsumer(database, registration, false));
   }
 
   /**
@@ -101,11 +157,7 @@ public final class PurgeFeed {
    */
   public CompletableFuture<?> unregisterConsumer(DatabaseInfo database, String name) {
     return readRegistration(database, name)
-        .thenCompose(
-            registration ->
-                new MirrorRecorder(metadata, database)
-                    .recordMirror(registration)
-                    .thenCompose(_ -> setConsumer(database, registration, false)));
+        .thenCompose(registration -> removeRegistration(database, registration));
   }
 
   /** Removes any registration, and records that the consumer holds no documents. */
@@ -135,9 +187,16 @@ public final class PurgeFeed {
   /** Returns at most {@code limit} ids, or one for each shard if that is more. */
   public CompletableFuture<Batch> readBatch(
       DatabaseInfo database, String name, String cursorText, int limit) {
+    return readBatch(database, name, cursorText, limit, ShardRange.ALL);
+  }
+
+  /** As the other overload. It neither reads nor advances the shards outside {@code range}. */
+  public CompletableFuture<Batch> readBatch(
+      DatabaseInfo database, String name, String cursorText, int limit, ShardRange range) {
+    BitSet shards = range.listShards(database);
+    int maxCount = Math.max(1, limit / Math.max(1, shards.cardinality()));
     return resolveCursor(database, name, cursorText)
-        .thenCompose(
-            cursor -> readBatch(database, cursor, Math.max(1, limit / database.getShardCount())));
+        .thenCompose(cursor -> readBatch(database, cursor, maxCount, shards));
   }
 
   /**
@@ -145,9 +204,9 @@ public final class PurgeFeed {
    * committed one.
    */
   private CompletableFuture<Batch> readBatch(
-      DatabaseInfo database, FeedCursor cursor, int maxCount) {
+      DatabaseInfo database, FeedCursor cursor, int maxCount, BitSet shards) {
     BatchRead read = new BatchRead(database, cursor, maxCount);
-    return read.start()
+    return read.runRound(shards.stream().boxed().toList(), 0)
         .exceptionallyCompose(
             failure ->
                 (DatabaseException.hasStatus(failure, 410)
@@ -156,7 +215,8 @@ public final class PurgeFeed {
                     ? readBatch(
                         database,
                         new FeedCursor(cursor.registration(), read.replacements),
-                        maxCount)
+                        maxCount,
+                        shards)
                     : CompletableFuture.failedFuture(failure));
   }
 
@@ -208,24 +268,29 @@ public final class PurgeFeed {
    */
   public CompletableFuture<?> commitCheckpoint(
       DatabaseInfo database, String name, String cursorText) {
+    return commitCheckpoint(database, name, cursorText, ShardRange.ALL, true);
+  }
+
+  /** As the other overload, for the shards of {@code range}. */
+  public CompletableFuture<?> commitCheckpoint(
+      DatabaseInfo database, String name, String cursorText, ShardRange range, boolean endsReseed) {
     return resolveCursor(database, name, cursorText)
         .thenCompose(
             cursor ->
-                new MirrorRecorder(metadata, database)
-                    .markConsistent(cursor.registration())
-                    .thenCompose(_ -> commitCursor(database, cursor)));
+                (endsReseed
+                        ? new MirrorRecorder(metadata, database)
+                            .markConsistent(cursor.registration())
+                        : completedFuture(null))
+                    .thenCompose(_ -> commitCursor(database, cursor, range)));
   }
 
   static DatabaseException createGoneError(String reason) {
-    return new DatabaseException(
-        410,
-        "gone",
-        reason + " Reseed: delete the consumer, register it again, and rebuild from _changes.");
+    return new DatabaseException(410, "gone", reason + " Reseed the consumer.");
   }
 
   /** Starts at the oldest retained records, because a later one may not be saved yet. */
   private CompletableFuture<String> createFirstCursor(
-      DatabaseInfo database, Registration registration) {
+      DatabaseInfo database, Registration registration, ShardRange range) {
     FeedCursor origin =
         new FeedCursor(
             registration,
@@ -236,7 +301,7 @@ public final class PurgeFeed {
                             Collections.nCopies(nodeIds.size(), 0L),
                             Collections.nCopies(nodeIds.size(), 0)))
                 .toList());
-    return commitCursor(database, origin)
+    return commitCursor(database, origin, range)
         .thenApply(
             pages -> {
               Map<Integer, List<Page>> pagesByShard = new TreeMap<>();
@@ -245,18 +310,20 @@ public final class PurgeFeed {
                       pagesByShard
                           .computeIfAbsent(position.shard(), _ -> new ArrayList<>())
                           .add(page));
-              return new FeedCursor(
-                  registration,
-                  pagesByShard.values().stream().map(PurgeFeed::createFirstPosition).toList());
+              List<ShardCursor> shards = new ArrayList<>(origin.shards());
+              pagesByShard.forEach(
+                  (shard, shardPages) -> shards.set(shard, createFirstPosition(shardPages)));
+              return new FeedCursor(registration, shards);
             })
         .thenCompose(
-            first -> storeFirstCursor(database, first).handle((_, _) -> first.formatText()));
+            first -> storeFirstCursor(database, first, range).handle((_, _) -> first.formatText()));
   }
 
   /** A move continues from the stored cursor, and the origin precedes any discarded record. */
-  private CompletableFuture<?> storeFirstCursor(DatabaseInfo database, FeedCursor first) {
+  private CompletableFuture<?> storeFirstCursor(
+      DatabaseInfo database, FeedCursor first, ShardRange range) {
     return first.shards().stream().anyMatch(shard -> Collections.max(shard.sequences()) > 0)
-        ? commitCursor(database, first)
+        ? commitCursor(database, first, range)
         : completedFuture(null);
   }
 
@@ -270,9 +337,9 @@ public final class PurgeFeed {
   }
 
   private CompletableFuture<Map<Position, Page>> commitCursor(
-      DatabaseInfo database, FeedCursor cursor) {
+      DatabaseInfo database, FeedCursor cursor, ShardRange range) {
     List<Position> positions = new ArrayList<>();
-    for (int shard = 0; shard < cursor.shards().size(); shard++) {
+    for (int shard : range.listShards(database).stream().toArray()) {
       ShardCursor position = cursor.shards().get(shard);
       boolean isStored = position.requiredCopies() == 0;
       positions.addAll(
@@ -331,8 +398,7 @@ public final class PurgeFeed {
   }
 
   /** Only the latest metadata can refuse a cursor, because the cached registration may be stale. */
-  private CompletableFuture<FeedCursor> resolveCursor(
-      DatabaseInfo database, String name, String text) {
+  CompletableFuture<FeedCursor> resolveCursor(DatabaseInfo database, String name, String text) {
     Function<Registration, FeedCursor> parseCursor =
         registration -> FeedCursor.parse(database, registration, text);
     Registration cached = Registration.findByName(database, name);
@@ -433,10 +499,6 @@ public final class PurgeFeed {
       this.replacements = new ArrayList<>(start.shards());
       this.goneCopies = new int[ends.size()];
       this.expiredCounts = new int[ends.size()];
-    }
-
-    CompletableFuture<Batch> start() {
-      return runRound(IntStream.range(0, ends.size()).boxed().toList(), 0);
     }
 
     private CompletableFuture<Batch> runRound(List<Integer> shards, int roundIndex) {

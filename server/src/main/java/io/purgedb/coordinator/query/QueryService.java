@@ -32,6 +32,7 @@ import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Partition;
 import io.purgedb.runtime.Futures;
 import io.purgedb.script.ScriptQueue;
+import io.purgedb.shard.BlockedIdsEvaluator;
 import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.ChangeFilter;
 import io.purgedb.shard.ChangeToken;
@@ -163,6 +164,25 @@ public final class QueryService {
     ChangeToken token = ChangeToken.parse(database, options.since());
     return CompletableFuture.completedFuture(
         new ChangeFeed(fanOut, watcher, database, options, token, false));
+  }
+
+  /** Returns one pass over {@code shards}, which advances {@code token}. */
+  public ChangeFeed openShardChanges(
+      DatabaseInfo database, ChangeFeed.Options options, ChangeToken token, BitSet shards) {
+    ChangeFeed feed = new ChangeFeed(fanOut, watcher, database, options, token, true);
+    feed.resume(new ChangeFeed.Wakeup(database, shards));
+    return feed;
+  }
+
+  /** Returns a page for each shard of {@code parameters}. */
+  public CompletableFuture<List<BlockedIdsEvaluator.Page>> listBlockedIds(
+      DatabaseInfo database, BlockedIdsEvaluator.Parameters parameters) {
+    BitSet shards = new BitSet();
+    parameters.starts().forEach(start -> shards.set(start.shard()));
+    return fanOut
+        .run(new ShardQuery<>(database, BlockedIdsEvaluator.METHOD, shards, _ -> parameters))
+        .thenApply(
+            answers -> answers.stream().flatMap(answer -> answer.result().stream()).toList());
   }
 
   private CompletableFuture<ChangeFeed> openPartitionChanges(

@@ -18,13 +18,18 @@ import tools.jackson.databind.JsonNode;
  * role {@code _public} opens a database to everyone.
  */
 public record SecurityObject(
-    Group admins, Group members, Group readOnlyMembers, PartitionRoles partitions) {
+    Group admins,
+    Group members,
+    Group readOnlyMembers,
+    Group consumers,
+    PartitionRoles partitions) {
   /** The key in {@link DatabaseInfo#properties}. */
   public static final String PROPERTY_NAME = DatabaseInfo.SECURITY_PROPERTY;
 
   private static final int MAX_PATTERN_COUNT = 32;
   private static final String PARTITIONS = "partitions";
   private static final String READ_ONLY_MEMBERS = "read_only_members";
+  private static final String CONSUMERS = "consumers";
   private static final String PUBLIC_ROLE = "_public";
 
   /** The accounts that have one of {@code names} or {@code roles}. */
@@ -71,6 +76,7 @@ public record SecurityObject(
         parseGroup(object, "admins"),
         parseGroup(object, "members"),
         parseGroup(object, READ_ONLY_MEMBERS),
+        parseGroup(object, CONSUMERS),
         parsePartitionRoles(object));
   }
 
@@ -79,7 +85,8 @@ public record SecurityObject(
    * part of {@link #parse}, because a stored object may have such members.
    */
   public static void checkMembers(JsonNode object, DatabaseInfo database) {
-    JsonTrees.checkMemberNames(object, List.of("admins", "members", READ_ONLY_MEMBERS, PARTITIONS));
+    JsonTrees.checkMemberNames(
+        object, List.of("admins", "members", READ_ONLY_MEMBERS, CONSUMERS, PARTITIONS));
     object.forEachEntry(
         (name, member) ->
             JsonTrees.checkMemberNames(
@@ -90,6 +97,10 @@ public record SecurityObject(
     if (object.has(PARTITIONS) && !database.isPartitioned()) {
       throw DatabaseException.createBadRequest("`partitions` needs a partitioned database.");
     }
+  }
+
+  public boolean isConsumer(Caller caller) {
+    return consumers.contains(caller.account());
   }
 
   public boolean isAdmin(Caller caller) {
