@@ -25,6 +25,10 @@
     <forkCount>0.125C</forkCount>
     <!-- Further options of the test JVMs, such as -DtestJvmOptions=-Xmx4g. -->
     <testJvmOptions />
+    <!-- Skips the tests of server and bench, on which the other modules depend. -->
+    <skipUnitTests>false</skipUnitTests>
+    <!-- Lets the static analysis compile while tests run from target/. -->
+    <buildDirectory>target</buildDirectory>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- FutureReturnValueIgnored reports every Netty write. ArrayRecordComponent reports every record
          that holds document bytes. -->
@@ -204,6 +208,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${buildDirectory}</directory>
     <pluginManagement>
       <plugins>
         <plugin>

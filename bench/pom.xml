@@ -14,6 +14,7 @@
 
   <properties>
     <main.class>io.purgedb.bench.BenchCommand</main.class>
+    <skipTests>${skipUnitTests}</skipTests>
   </properties>
 
   <dependencies>

@@ -14,6 +14,7 @@
 
   <properties>
     <main.class>io.purgedb.cli.PurgeDbCommand</main.class>
+    <skipTests>${skipUnitTests}</skipTests>
   </properties>
 
   <dependencies>

@@ -17,10 +17,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the backup, restore, import and export commands against three processes. */
+@Order(3)
 class BackupTest extends BackupTestBase {
   private static final String REVISION_HASH = "f".repeat(32);
 

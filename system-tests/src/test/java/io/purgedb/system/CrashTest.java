@@ -8,11 +8,13 @@ import io.purgedb.system.harness.TestNode;
 import io.purgedb.system.harness.ThreeNodeTestBase;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Saved writes and purges survive SIGKILL. */
+@Order(3)
 class CrashTest extends ThreeNodeTestBase {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})

@@ -16,9 +16,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,9 +38,11 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
  * characters, which prefix compression may omit, and the end of a file cannot split both.
  */
 @Execution(ExecutionMode.CONCURRENT)
+@Order(3)
 class ErasureTest {
   private static final int SKIPPED_PREFIX_LENGTH = 6;
   private static final int FRAGMENT_LENGTH = 12;
+  private static final Pattern LETTER_SEQUENCE = Pattern.compile("[a-zA-Z]{" + FRAGMENT_LENGTH + ",}");
   private static final int DOCUMENT_COUNT = 12;
 
   /** With one shard, all documents share the buffers that {@link #flushIndexes} fills. */
@@ -298,7 +304,13 @@ class ErasureTest {
         .readAllFiles()
         .forEach(
             (path, content) -> {
-              String text = path + content;
+              // One pass selects the few candidates, instead of one pass for each marker.
+              String text =
+                  LETTER_SEQUENCE
+                      .matcher(path + content)
+                      .results()
+                      .map(MatchResult::group)
+                      .collect(Collectors.joining(" "));
               markers.stream()
                   .filter(marker -> containsFragment(text, marker))
                   .forEach(

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,6 +21,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * Restores backups that precede a selector order whose rule alone does not refuse their matches.
  */
+@Order(3)
 class LaterOrderRestoreTest extends BackupTestBase {
   @Test
   void backupBeforeAnErasedSelectorNeedsThatSelectorOrAConfirmation() throws IOException {

@@ -8,10 +8,12 @@ import io.purgedb.system.harness.ThreeNodeTestBase;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** A saved purge is permanent. The documents cover most shards, so each node is a first copy. */
+@Order(3)
 class PurgeTest extends ThreeNodeTestBase {
   private TestNode laggingNode;
   private TestNode currentNode;

@@ -15,12 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A restore keeps every revision that no purge reached, and none that one did. */
+@Order(3)
 class RestoreContentTest extends BackupTestBase {
   private static final String CONFLICT_REVISION = "1-" + "0".repeat(32);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.system.scenario.ScenarioCommand;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs each command of {@code bin/scenario} at a small size. */
 @Execution(ExecutionMode.CONCURRENT)
 @Order(1)
+@Tag("scenario")
 class ScenarioTest {
   @ParameterizedTest
   @ValueSource(
