@@ -283,7 +283,7 @@ class StatusPageTest extends ThreeNodeTestBase {
     String path = "/previews";
     node.sendUntilDefinite("PUT", path + "?q=1", null);
     fillOrderForm("previews", "selector", "{\"patient\":1}");
-    previewOrder("Erase 0 documents in previews irreversibly");
+    previewOrder("Submit the order in previews, although no document matches");
     node.sendUntilDefinite("PUT", path + "/first", Map.of("patient", 1)).expectStatus(201);
     assertOrderRefused(path + "/first");
 
@@ -298,6 +298,32 @@ class StatusPageTest extends ThreeNodeTestBase {
     node.sendUntilDefinite("PUT", path + "/second", Map.of("patient", 1)).expectStatus(201);
     assertOrderRefused(path + "/second");
 
+    node.sendUntilDefinite("DELETE", path + "?erase_registry=true", null);
+  }
+
+  @Test
+  void namesUnconfirmedDevicesAndConsumersAndReleasesAfterASecondQuestion() {
+    String path = "/devices";
+    node.sendUntilDefinite("PUT", path + "?q=1&partitioned=true", null);
+    node.putDocument(path + "/clinic:visit", Map.of());
+    node.sendUntilDefinite("POST", path + "/_partition/clinic/_devices/tablet/check", Map.of())
+        .expectStatus(201);
+    node.sendUntilDefinite("PUT", path + "/_purge_consumers/mirror", Map.of());
+    submitOrder(path + "/_erasures", "clinic:visit", "case 47");
+    waitForText("#receipts", "must wait for external/mirror.");
+    node.sendUntilDefinite("POST", "/_cluster/checkpoints/expire?consumer=external/mirror", Map.of())
+        .expectStatus(200);
+
+    browser.findElement(By.name("search")).sendKeys("case 47\n");
+    waitForText("#receipts", "Devices that may still hold the documents: 1.");
+    assertThat(getText("#receipts")).contains("mirror may not have received the purges.");
+    browser.executeScript("window.questions = []; window.confirm = (text) => questions.push(text)");
+    pressButton(".release");
+
+    waitForText("#receipts", "Released by admin");
+    assertThat((String) browser.executeScript("return questions[1]"))
+        .startsWith("Devices may still hold the documents")
+        .endsWith(". Release the order anyway?");
     node.sendUntilDefinite("DELETE", path + "?erase_registry=true", null);
   }
 

@@ -106,7 +106,9 @@ async function previewOrder() {
     createElement('p', '', purgedCount === 0 ? '' : `Ids that are already purged: ${formatCount(purgedCount)}`),
     createElement('p', 'error', result.unknown_ids.length === 0 ? ''
       : `Ids that never existed: ${formatIds(result.unknown_ids, result.unknown_ids.length)}`));
-  submitButton.textContent = `Erase ${formatDocuments(result.matched_count)} in ${order.database} irreversibly`;
+  submitButton.textContent = result.matched_count === 0
+    ? `Submit the order in ${order.database}, although no document matches`
+    : `Erase ${formatDocuments(result.matched_count)} in ${order.database} irreversibly`;
   submitButton.hidden = false;
 }
 

@@ -11,6 +11,7 @@ import {describeError, fetchJson, fetchResponse, ResponseError} from './session.
  *   unknown_count: number | null, owed: Obligation[], error: string | null,
  *   standing_scope: string | null, released_at: string | null, released_by: string | null,
  *   retained_count: number, legal_holds: string[], is_deleted: boolean,
+ *   unconfirmed_consumers?: string[], unconfirmed_device_count?: number | null,
  *   unerased_disks: {node: number, cause: string}[] | null}} Receipt
  */
 
@@ -18,6 +19,8 @@ import {describeError, fetchJson, fetchResponse, ResponseError} from './session.
 const STATE_GROUPS = [['running', 'saved'], ['failed'], ['held'], ['erased']];
 const PAGE_ROW_COUNT = 20;
 const PEER_NODE_ID = -1;
+/** Follows the reason of a refused release that `confirm=true` overrides. */
+const CONFIRMATION_HINT = 'To release the order anyway';
 /** A browser opens six connections, and the other sections need some. */
 const MAX_CONCURRENT_REQUEST_COUNT = 4;
 /** @type {Record<string, string>} */
@@ -36,6 +39,11 @@ const TASK_DESCRIPTIONS = {
   await_order: 'finish the order',
 };
 
+/** A count reads the devices of the order's shards, so it is repeated less often than the list. */
+const DEVICE_COUNT_PERIOD_MILLIS = 60_000;
+
+/** By the path of an order. @type {Map<string, {count: number | null | undefined, expiryMillis: number}>} */
+const deviceCounts = new Map();
 let maxRowCount = PAGE_ROW_COUNT;
 let searchText = '';
 
@@ -73,8 +81,18 @@ export function initializeReceipts(refresh) {
 
 /** @type {(path: string, question: string) => Promise<void>} */
 async function releaseOrder(path, question) {
-  if (confirm(question)) {
+  if (!confirm(question)) {
+    return;
+  }
+  try {
     await fetchJson(`${path}/release`, '{}');
+  } catch (error) {
+    if (!(error instanceof ResponseError && error.message.includes(CONFIRMATION_HINT))) {
+      throw error;
+    }
+    if (confirm(`${error.message.split(CONFIRMATION_HINT)[0]}Release the order anyway?`)) {
+      await fetchJson(`${path}/release?confirm=true`, '{}');
+    }
   }
 }
 
@@ -101,24 +119,23 @@ export async function renderReceipts(databases) {
   const groups = STATE_GROUPS.map(() => []);
   /** @type {string[]} */
   const errors = [];
-  const queue = databases.values();
-  await Promise.all(Array.from({length: MAX_CONCURRENT_REQUEST_COUNT}, async () => {
-    for (const database of queue) {
-      try {
-        for (const [index, states] of STATE_GROUPS.entries()) {
-          groups[index].push(...await fetchReceipts(database, states));
-        }
-      } catch (error) {
-        if (!(error instanceof ResponseError)) {
-          throw error;
-        }
-        errors.push(`${database.name}: ${describeError(error)}`);
+  await runConcurrently(databases, async (database) => {
+    try {
+      for (const [index, states] of STATE_GROUPS.entries()) {
+        groups[index].push(...await fetchReceipts(database, states));
       }
+    } catch (error) {
+      if (!(error instanceof ResponseError)) {
+        throw error;
+      }
+      errors.push(`${database.name}: ${describeError(error)}`);
     }
-  }));
-  const rows = groups.flatMap((receipts) => receipts
+  });
+  const shownReceipts = groups.flatMap((receipts) => receipts
     .sort((first, second) => second.id.localeCompare(first.id))
-    .slice(0, maxRowCount)).map(renderRow);
+    .slice(0, maxRowCount));
+  await runConcurrently(shownReceipts.filter(({state}) => state === 'erased' || state === 'held'), addDeviceCount);
+  const rows = shownReceipts.map(renderRow);
   const emptyText = searchText ? 'No order has exactly this reference.' : 'No erasure orders.';
   return {
     elements: [
@@ -128,6 +145,34 @@ export async function renderReceipts(databases) {
     ],
     hasOlder: groups.some((receipts) => receipts.length > maxRowCount),
   };
+}
+
+/** @type {<T>(items: T[], action: (item: T) => Promise<void>) => Promise<unknown>} */
+function runConcurrently(items, action) {
+  const queue = items.values();
+  return Promise.all(Array.from({length: MAX_CONCURRENT_REQUEST_COUNT}, async () => {
+    for (const item of queue) {
+      await action(item);
+    }
+  }));
+}
+
+/** Only the single receipt has the count, and only in a partitioned database. @type {(receipt: Receipt) => Promise<void>} */
+async function addDeviceCount(receipt) {
+  const path = formatOrderPath(receipt);
+  let entry = deviceCounts.get(path);
+  if (entry === undefined || entry.expiryMillis < performance.now()) {
+    const count = await fetchJson(path).then((single) => single.unconfirmed_device_count, () => null);
+    const lifetimeMillis = count === undefined ? Infinity : count === null ? 0 : DEVICE_COUNT_PERIOD_MILLIS;
+    entry = {count, expiryMillis: performance.now() + lifetimeMillis};
+    deviceCounts.set(path, entry);
+  }
+  receipt.unconfirmed_device_count = entry.count;
+}
+
+/** @type {(receipt: Receipt) => string} */
+function formatOrderPath({database, id}) {
+  return `/${encodeURIComponent(database)}/_erasures/${id}`;
 }
 
 /** Returns more than `maxRowCount` receipts, or all. @type {(database: ReceiptSource, states: string[]) => Promise<Receipt[]>} */
@@ -157,6 +202,9 @@ function renderRow(receipt) {
     receipt.unknown_count ? `${formatCount(receipt.unknown_count)} of the ids never existed.` : '',
     ...(receipt.unerased_disks ?? []).map(({node, cause}) =>
       `A disk of ${node === PEER_NODE_ID ? 'the peer cluster' : `node ${node}`} may keep the data: ${cause.replaceAll('_', ' ')}.`),
+    ...(receipt.unconfirmed_consumers ?? []).map((name) => `The consumer ${name} may not have received the purges.`),
+    receipt.unconfirmed_device_count ? `Devices that may still hold the documents: ${formatCount(receipt.unconfirmed_device_count)}.` : '',
+    receipt.unconfirmed_device_count === null ? 'The confirmations of devices could not be read.' : '',
   ].filter(Boolean);
   return [
     createBadge(receipt.state),
@@ -174,9 +222,8 @@ function renderRow(receipt) {
 
 /** @type {(receipt: Receipt, className: string, label: string) => HTMLElement} */
 function createButton(receipt, className, label) {
-  const {database, id, reference} = receipt;
   const button = createElement('button', className, label);
-  Object.assign(button.dataset, {path: `/${encodeURIComponent(database)}/_erasures/${id}`, reference},
+  Object.assign(button.dataset, {path: formatOrderPath(receipt), reference: receipt.reference},
     className === 'release' && {question: formatReleaseQuestion(receipt)});
   return button;
 }
