@@ -25,7 +25,7 @@
     <forkCount>0.125C</forkCount>
     <!-- Further options of the test JVMs, such as -DtestJvmOptions=-Xmx4g. -->
     <testJvmOptions />
-    <!-- Skips the tests of server and bench, on which the other modules depend. -->
+    <!-- Skips the tests of server and bench, which the other modules need in the reactor. -->
     <skipUnitTests>false</skipUnitTests>
     <!-- Lets the static analysis compile while tests run from target/. -->
     <buildDirectory>target</buildDirectory>

@@ -42,7 +42,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class ErasureTest {
   private static final int SKIPPED_PREFIX_LENGTH = 6;
   private static final int FRAGMENT_LENGTH = 12;
-  private static final Pattern LETTER_SEQUENCE = Pattern.compile("[a-zA-Z]{" + FRAGMENT_LENGTH + ",}");
+  private static final Pattern LETTER_SEQUENCE =
+      Pattern.compile("[a-zA-Z]{" + FRAGMENT_LENGTH + ",}");
   private static final int DOCUMENT_COUNT = 12;
 
   /** With one shard, all documents share the buffers that {@link #flushIndexes} fills. */

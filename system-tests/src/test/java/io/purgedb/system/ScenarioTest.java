@@ -10,7 +10,9 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs each command of {@code bin/scenario} at a small size. */
+/**
+ * Runs the commands of {@code bin/scenario} at a small size; see also {@link FaultsScenarioTest}.
+ */
 @Execution(ExecutionMode.CONCURRENT)
 @Order(1)
 @Tag("scenario")
@@ -18,7 +20,6 @@ class ScenarioTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "faults --rounds=1 --seed=1 --moves --rewrites --rate=100 --documents=1000",
         "long-split --purges=30000 --documents=5000 --shards=8 --set=checkpoint_expiry.max_silence=8s"
             + " --set=checkpoint_expiry.check_period=500ms --set=catch_up.max_rate=2000",
         "index-crashes --kills=5 --documents=70000 --shards=1 --purge-rate=1000",
@@ -40,6 +41,10 @@ class ScenarioTest {
         "hot-document --updates=1200"
       })
   void scenarioPasses(String arguments) {
+    assertScenarioPasses(arguments);
+  }
+
+  static void assertScenarioPasses(String arguments) {
     assertThat(ScenarioCommand.runCommand((arguments + " --heap-megabytes=1024").split(" ", -1)))
         .as("exit status of bin/scenario %s", arguments)
         .isZero();

@@ -311,7 +311,8 @@ class StatusPageTest extends ThreeNodeTestBase {
     node.sendUntilDefinite("PUT", path + "/_purge_consumers/mirror", Map.of());
     submitOrder(path + "/_erasures", "clinic:visit", "case 47");
     waitForText("#receipts", "must wait for external/mirror.");
-    node.sendUntilDefinite("POST", "/_cluster/checkpoints/expire?consumer=external/mirror", Map.of())
+    node.sendUntilDefinite(
+            "POST", "/_cluster/checkpoints/expire?consumer=external/mirror", Map.of())
         .expectStatus(200);
 
     browser.findElement(By.name("search")).sendKeys("case 47\n");
