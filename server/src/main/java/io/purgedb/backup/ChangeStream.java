@@ -12,6 +12,7 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.StateScan;
+import io.purgedb.transfer.RuleBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

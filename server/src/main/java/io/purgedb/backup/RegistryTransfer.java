@@ -13,6 +13,7 @@ import io.purgedb.replication.quorum.UnresolvedDocument;
 import io.purgedb.rule.RuleSet;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
+import io.purgedb.transfer.RuleBatch;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;

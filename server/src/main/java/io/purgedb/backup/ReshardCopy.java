@@ -18,6 +18,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.shard.ShardPosition;
+import io.purgedb.transfer.RuleBatch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

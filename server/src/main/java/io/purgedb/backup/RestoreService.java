@@ -24,6 +24,7 @@ import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.replication.quorum.UnresolvedDocument;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
+import io.purgedb.transfer.RuleBatch;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

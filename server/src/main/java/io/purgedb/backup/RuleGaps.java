@@ -13,6 +13,7 @@ import io.purgedb.rule.RuleCodec;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
+import io.purgedb.transfer.RuleBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -5,6 +5,7 @@ import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
+import io.purgedb.transfer.RuleBatch;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -17,6 +17,7 @@ import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.replication.quorum.UnresolvedDocument;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.ShardPosition;
+import io.purgedb.transfer.RuleBatch;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

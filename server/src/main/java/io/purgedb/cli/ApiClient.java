@@ -6,6 +6,7 @@ import io.purgedb.http.Json;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.node.HttpClients;
 import io.purgedb.selector.JsonTrees;
+import io.purgedb.transfer.ApiException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

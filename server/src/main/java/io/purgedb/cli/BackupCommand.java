@@ -1,10 +1,10 @@
 package io.purgedb.cli;
 
 import io.purgedb.cli.BackupFile.FrameType;
-import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.runtime.encryption.PortableFile;
 import io.purgedb.runtime.encryption.WrappingKey;
 import io.purgedb.shard.StateScan;
+import io.purgedb.transfer.TransferFrame;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.security.SecureRandom;
@@ -61,8 +61,7 @@ class BackupCommand implements Callable<Integer> {
         scanner.scanStates(
             StateScan.Scope.LEAF_MARKERS,
             (_, entries) -> {
-              writer.writeFrame(
-                  FrameType.LEAF_MARKERS, BackupProtocol.encodeBody(StateScan.DOCUMENTS, entries));
+              writer.acceptFrame(new TransferFrame.LeafMarkers(entries));
               progress.addCount(entries.size());
             });
       }

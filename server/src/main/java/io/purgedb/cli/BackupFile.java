@@ -4,9 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.runtime.encryption.PortableFile;
 import io.purgedb.runtime.encryption.WrappingKey;
 import io.purgedb.shard.StateScan;
+import io.purgedb.transfer.FrameSink;
+import io.purgedb.transfer.FrameSource;
+import io.purgedb.transfer.RuleBatch;
+import io.purgedb.transfer.TransferFrame;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -59,12 +64,49 @@ final class BackupFile {
   }
 
   record Frame(FrameType type, byte[] payload) {
-    /** Returns the states that the frame introduces. */
-    List<Document> decodeStates() {
+    /** Returns null for a frame that readers ignore. */
+    @Nullable TransferFrame decodeFrame() throws IOException {
       return switch (type) {
-        case STATES -> BackupProtocol.decodeBody(StateScan.DOCUMENTS, payload);
-        case OWNER_START -> List.of(BackupProtocol.decodeBody(BackupProtocol.DOCUMENT, payload));
-        default -> List.of();
+        case RULES -> new TransferFrame.Rules(BackupProtocol.decodeBody(RuleBatch.CODEC, payload));
+        case STATES ->
+            new TransferFrame.States(BackupProtocol.decodeBody(StateScan.DOCUMENTS, payload));
+        case OWNER_START ->
+            new TransferFrame.OwnerStart(
+                BackupProtocol.decodeBody(BackupProtocol.DOCUMENT, payload));
+        case CHUNK -> {
+          BackupProtocol.Chunk chunk = BackupProtocol.decodeBody(BackupProtocol.CHUNK, payload);
+          yield new TransferFrame.Chunk(chunk.owner(), chunk.bytes());
+        }
+        case OWNER_END ->
+            new TransferFrame.OwnerEnd(BackupProtocol.decodeBody(BackupProtocol.DOCUMENT, payload));
+        case LEAF_MARKERS ->
+            new TransferFrame.LeafMarkers(BackupProtocol.decodeBody(StateScan.DOCUMENTS, payload));
+        case END_NUMBER, END -> null;
+        case BACKUP_HEADER, REGISTRY_HEADER ->
+            throw new IOException("the backup has a second header");
+      };
+    }
+
+    static Frame encodeFrame(TransferFrame frame) {
+      return switch (frame) {
+        case TransferFrame.Rules(RuleBatch batch) ->
+            new Frame(FrameType.RULES, BackupProtocol.encodeBody(RuleBatch.CODEC, batch));
+        case TransferFrame.States(List<Document> states) ->
+            new Frame(FrameType.STATES, BackupProtocol.encodeBody(StateScan.DOCUMENTS, states));
+        case TransferFrame.OwnerStart(Document owner) ->
+            new Frame(
+                FrameType.OWNER_START, BackupProtocol.encodeBody(BackupProtocol.DOCUMENT, owner));
+        case TransferFrame.Chunk(DocumentKey owner, byte[] bytes) ->
+            new Frame(
+                FrameType.CHUNK,
+                BackupProtocol.encodeBody(
+                    BackupProtocol.CHUNK, new BackupProtocol.Chunk(owner, bytes)));
+        case TransferFrame.OwnerEnd(Document owner) ->
+            new Frame(
+                FrameType.OWNER_END, BackupProtocol.encodeBody(BackupProtocol.DOCUMENT, owner));
+        case TransferFrame.LeafMarkers(List<Document> entries) ->
+            new Frame(
+                FrameType.LEAF_MARKERS, BackupProtocol.encodeBody(StateScan.DOCUMENTS, entries));
       };
     }
   }
@@ -100,7 +142,7 @@ final class BackupFile {
   }
 
   /** Thread-safe. */
-  static final class Writer {
+  static final class Writer implements FrameSink {
     private final DataOutputStream stream;
     private final CRC32C checksum = new CRC32C();
 
@@ -113,6 +155,12 @@ final class BackupFile {
       stream.write(MAGIC);
       int level6Version = hasLeafMarkers ? LEAF_MARKERS_VERSION : VERSION;
       stream.writeInt(hasHeldLeaves ? HELD_LEAVES_VERSION : level6Version);
+    }
+
+    @Override
+    public void acceptFrame(TransferFrame frame) throws IOException {
+      Frame encoded = Frame.encodeFrame(frame);
+      writeFrame(encoded.type, encoded.payload);
     }
 
     synchronized void writeFrame(FrameType type, byte[] payload) throws IOException {
@@ -145,9 +193,12 @@ final class BackupFile {
     }
 
     @Override
-    public void readFrames(FrameConsumer consumer) throws IOException, InterruptedException {
+    public void readFrames(FrameSink sink) throws IOException, InterruptedException {
       for (Frame frame = readFrame(); frame != null; frame = readFrame()) {
-        consumer.acceptFrame(frame);
+        TransferFrame decoded = frame.decodeFrame();
+        if (decoded != null) {
+          sink.acceptFrame(decoded);
+        }
       }
     }
 

@@ -2,22 +2,22 @@ package io.purgedb.cli;
 
 import static io.purgedb.http.backup.BackupProtocol.encodeBody;
 
-import io.purgedb.backup.RuleBatch;
 import io.purgedb.backup.ScannedRules;
 import io.purgedb.cli.BackupFile.FrameType;
 import io.purgedb.erasure.RestoredOrders;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Chunks;
-import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
-import io.purgedb.model.RestoreMerge;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.shard.StateScan;
+import io.purgedb.transfer.RuleBatch;
+import io.purgedb.transfer.ShardScan;
+import io.purgedb.transfer.TransferFrame;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -167,13 +167,15 @@ record BackupPreamble(
   List<Document> selectStates(List<Document> states) {
     return states.stream()
         .filter(state -> !RegistryRecords.isErasureRecord(state))
-        .map(state -> retainOrderIds(state, orderIds))
+        .map(state -> state.retainOrderIds(orderIds))
         .toList();
   }
 
-  /** Returns whether {@code covers} name an order that has a receipt and is not released. */
-  boolean hasStandingOrder(Covers covers) {
-    return RestoreMerge.hasStandingOrder(covers.retainOrderIds(orderIds), rules::findPhase);
+  /** Returns the orders that have a receipt and are not released. */
+  Set<RuleId> collectStandingOrderIds() {
+    return orderIds.stream()
+        .filter(id -> rules.findPhase(id) != RulePhase.RELEASED)
+        .collect(Collectors.toSet());
   }
 
   /** A plain selector holds content. */
@@ -184,18 +186,11 @@ record BackupPreamble(
         : rule;
   }
 
-  /** An order without a receipt could never be released, so it must not refuse writes. */
-  static Document retainOrderIds(Document state, Set<RuleId> orderIds) {
-    Covers covers = state.covers().retainOrderIds(orderIds);
-    return new Document(
-        state.key(), state.id(), state.leaves(), covers, state.version(), state.stemVersion());
-  }
-
   private static ScannedRules writeRules(
       DatabaseScanner scanner, BackupFile.Writer writer, Set<RuleId> orderIds, boolean isBackup)
       throws IOException, InterruptedException {
     ScannedRules writtenRules = new ScannedRules();
-    DatabaseScanner.PageConsumer consumer =
+    ShardScan.PageConsumer consumer =
         (shardIndex, records) -> {
           RuleBatch batch = writtenRules.selectRules(shardIndex, records);
           List<Rule> rules =
@@ -204,7 +199,7 @@ record BackupPreamble(
                   .map(rule -> isBackup ? rule : removePlainSelector(rule))
                   .toList();
           RuleBatch written = new RuleBatch(shardIndex, rules);
-          writer.writeFrame(FrameType.RULES, encodeBody(RuleBatch.CODEC, written));
+          writer.acceptFrame(new TransferFrame.Rules(written));
           writtenRules.addBatch(written);
         };
     scanner.scanStates(StateScan.Scope.RULES, consumer);
@@ -226,17 +221,14 @@ record BackupPreamble(
         withoutChunks.add(document);
         continue;
       }
-      byte[] owner = encodeBody(BackupProtocol.DOCUMENT, document);
-      writer.writeFrame(FrameType.OWNER_START, owner);
+      writer.acceptFrame(new TransferFrame.OwnerStart(document));
       for (long chunkId : chunkIds) {
-        byte[] bytes = scanner.readChunk(document, chunkId);
-        writer.writeFrame(
-            FrameType.CHUNK,
-            encodeBody(BackupProtocol.CHUNK, new BackupProtocol.Chunk(document.key(), bytes)));
+        writer.acceptFrame(
+            new TransferFrame.Chunk(document.key(), scanner.readChunk(document, chunkId)));
       }
-      writer.writeFrame(FrameType.OWNER_END, owner);
+      writer.acceptFrame(new TransferFrame.OwnerEnd(document));
     }
-    writer.writeFrame(FrameType.STATES, encodeBody(StateScan.DOCUMENTS, withoutChunks));
+    writer.acceptFrame(new TransferFrame.States(withoutChunks));
     progress.addCount(documents.size());
   }
 }

@@ -50,7 +50,15 @@ final class ConnectionOptions {
 
   /** Returns a client for the node, or throws a {@link ConfigException} that names the option. */
   ApiClient createClient() {
-    URI baseUri = parseUrl(url);
+    return createClient("--url", url);
+  }
+
+  /**
+   * Returns a client with the same credentials for {@code nodeUrl}, the value of {@code
+   * optionName}.
+   */
+  ApiClient createClient(String optionName, String nodeUrl) {
+    URI baseUri = parseUrl(optionName, nodeUrl);
     if (passwordFile != null) {
       password = SecretFiles.readSecret("--password-file", passwordFile);
     }
@@ -67,7 +75,7 @@ final class ConnectionOptions {
     return value == null || value.isEmpty() ? null : value;
   }
 
-  private static URI parseUrl(String url) {
+  private static URI parseUrl(String optionName, String url) {
     // The message omits the value, which may hold a password.
     if (url.matches("https?://[^/?#@\\s]+(/[^?#@\\s]*)?")) {
       try {
@@ -76,10 +84,11 @@ final class ConnectionOptions {
           return uri;
         }
       } catch (IllegalArgumentException malformed) {
-        throw new ConfigException("--url has an invalid host, port or path");
+        throw new ConfigException(optionName + " has an invalid host, port or path");
       }
     }
     throw new ConfigException(
-        "--url must be http://HOST:PORT or https://HOST:PORT, with at most a proxy's path prefix, and without credentials");
+        optionName
+            + " must be http://HOST:PORT or https://HOST:PORT, with at most a proxy's path prefix, and without credentials");
   }
 }

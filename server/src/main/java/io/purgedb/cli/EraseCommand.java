@@ -7,6 +7,7 @@ import io.purgedb.erasure.Receipt;
 import io.purgedb.http.Json;
 import io.purgedb.http.erasure.ErasureRoutes;
 import io.purgedb.node.ConfigException;
+import io.purgedb.transfer.ApiException;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;

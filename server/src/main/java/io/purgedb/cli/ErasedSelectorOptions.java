@@ -10,7 +10,6 @@ import io.purgedb.rule.DeferredTargets;
 import io.purgedb.rule.JsonHasher;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
-import io.purgedb.rule.RuleSet;
 import io.purgedb.selector.Selector;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,7 +40,7 @@ final class ErasedSelectorOptions {
    * @param partition the only one that is restored, or null. Orders of other partitions need
    *     neither
    */
-  RuleSet createRules(byte[] hashKey, List<ErasedSelector> orders, @Nullable Partition partition)
+  List<Rule> createRules(byte[] hashKey, List<ErasedSelector> orders, @Nullable Partition partition)
       throws IOException {
     Map<String, Rule> rulesByOrderId = new LinkedHashMap<>();
     for (Path path : selectorPaths) {
@@ -79,7 +78,7 @@ final class ErasedSelectorOptions {
       throw new ConfigException(
           "nothing was restored, because the backup precedes the orders above and may hold matches that were not their targets; pass each selector with --selector FILE, or restore those matches with --confirm-erased-selectors");
     }
-    return new RuleSet(hashKey, List.copyOf(rulesByOrderId.values()));
+    return List.copyOf(rulesByOrderId.values());
   }
 
   private static boolean appliesTo(ErasedSelector order, byte[] hashKey, Partition partition) {

@@ -2,6 +2,7 @@ package io.purgedb.cli;
 
 import static io.purgedb.cli.ApiClient.MAPPER;
 
+import io.purgedb.transfer.ApiException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,6 +1,8 @@
 package io.purgedb.cli;
 
 import io.purgedb.cluster.LostQuorums;
+import io.purgedb.transfer.ApiException;
+import io.purgedb.transfer.BlockingOperation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -12,13 +14,13 @@ final class FenceRetries {
   private FenceRetries() {}
 
   /** Once the wait has begun, one slow node or an election does not end it. */
-  static <T> T callUntilFenced(Retries.Operation<T> request)
+  static <T> T callUntilFenced(BlockingOperation<T> request)
       throws IOException, InterruptedException {
     return callUntilFenced(request, Set.of(409, 503));
   }
 
   /** Once the wait has begun, it continues after an error with one of {@code transientStatuses}. */
-  static <T> T callUntilFenced(Retries.Operation<T> request, Set<Integer> transientStatuses)
+  static <T> T callUntilFenced(BlockingOperation<T> request, Set<Integer> transientStatuses)
       throws IOException, InterruptedException {
     for (boolean isWaiting = false; ; isWaiting = true) {
       try {

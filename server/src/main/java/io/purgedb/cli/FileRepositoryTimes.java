@@ -43,7 +43,7 @@ record FileRepositoryTimes(
     AuditedOrders orders = new AuditedOrders();
     try (BackupFile.Reader reader = new BackupFile.Reader(path, keys)) {
       reader.readHeader();
-      reader.readFrames(frame -> orders.addReceipts(frame.decodeStates()));
+      reader.readFrames(frame -> orders.addReceipts(frame.listStates()));
     }
     return orders;
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.purgedb.http.Json;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.selector.JsonTrees;
+import io.purgedb.transfer.ApiException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

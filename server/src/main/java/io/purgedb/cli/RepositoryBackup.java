@@ -1,11 +1,8 @@
 package io.purgedb.cli;
 
 import io.purgedb.backup.ScannedRules;
-import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.http.erasure.RepositoryRoutes;
-import io.purgedb.model.Document;
-import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.ShardSplit;
 import io.purgedb.repository.DamagedObjectException;
 import io.purgedb.repository.Manifest;
@@ -13,21 +10,20 @@ import io.purgedb.repository.PurgeReport;
 import io.purgedb.repository.Repository;
 import io.purgedb.repository.ShardUpdate;
 import io.purgedb.repository.TableSplitter;
+import io.purgedb.repository.task.BackupTask;
+import io.purgedb.repository.task.EncodedRules;
+import io.purgedb.repository.task.ListPacksTask;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.rule.RuleSet;
-import io.purgedb.shard.ShardPosition;
-import io.purgedb.users.UserDeletions;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,20 +33,14 @@ import org.jspecify.annotations.Nullable;
 final class RepositoryBackup {
   /**
    * @param keptCount the number of backups that remain, the new one included
-   * @param dropsUnresolved as in {@code report}. The backup is then full, to replace unreadable
+   * @param decisions with {@code dropsUnresolved} the backup is full, to replace unreadable
    *     versions
    */
-  record Options(int keptCount, boolean isFull, boolean dropsUnresolved, PurgeReport report) {}
-
-  @FunctionalInterface
-  private interface ShardTask<T> {
-    T runTask(int shardIndex) throws IOException, InterruptedException;
-  }
-
-  private static final int MAX_CONCURRENT_SHARD_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors(), 8, 24);
+  record Options(int keptCount, boolean isFull, PurgeReport.Decisions decisions) {}
 
   private final Repository repository;
+  private final ShardTaskRunner runner;
+  private final PurgeReport report;
   private final DatabaseScanner scanner;
   private final Options options;
   private final Manifest previous;
@@ -61,9 +51,12 @@ final class RepositoryBackup {
   private final Set<String> usedPackNames = new HashSet<>();
 
   /** The shards whose table is unreadable. Only a backup that expires all others goes on. */
-  private final Set<Integer> damagedShards = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> damagedShards = new HashSet<>();
 
-  RepositoryBackup(Repository repository, DatabaseScanner scanner, Options options) {
+  RepositoryBackup(
+      Repository repository, DatabaseScanner scanner, ShardTaskRunner runner, Options options) {
+    this.runner = runner;
+    report = new PurgeReport(options.decisions);
     this.repository = repository;
     this.scanner = scanner;
     this.options = options;
@@ -71,6 +64,10 @@ final class RepositoryBackup {
     List<Manifest.Backup> backups = previous.backups();
     keptBackups =
         backups.subList(Math.max(0, backups.size() - (options.keptCount - 1)), backups.size());
+  }
+
+  PurgeReport getReport() {
+    return report;
   }
 
   /**
@@ -81,13 +78,13 @@ final class RepositoryBackup {
       RepositoryRoutes.Listing source, String sourceId, Instant previousPurgedThrough)
       throws IOException, InterruptedException {
     int version = repository.beginVersion();
-    mapShards(previous.shards().size(), this::readPackNames).forEach(usedPackNames::addAll);
+    readPackNames();
     if (damagedShards.isEmpty()) {
       deleteUnusedObjects();
     }
     boolean isFull =
         options.isFull
-            || options.dropsUnresolved
+            || options.decisions.dropsUnresolved()
             || !sourceId.equals(previous.sourceId())
             || previous.status() == null
             || !damagedShards.isEmpty()
@@ -110,18 +107,25 @@ final class RepositoryBackup {
     return next;
   }
 
-  private Set<String> readPackNames(int shardIndex) throws IOException {
-    try {
-      return repository.readTable(shardIndex).collectPackNames();
-    } catch (DamagedObjectException damage) {
-      if (!keptBackups.isEmpty()) {
-        throw new IOException(
-            damage.getMessage()
-                + ", so no backup can be restored; replace it from a copy, or expire them all with --keep-last 1",
-            damage);
+  private void readPackNames() throws IOException, InterruptedException {
+    List<ListPacksTask.Result> results =
+        runner.runTasks(
+            scanner.getHeader().databaseId(),
+            previous.shards().size(),
+            index -> new ListPacksTask(previous.shards().get(index).table()),
+            ListPacksTask.Result.class,
+            progress);
+    for (int shardIndex = 0; shardIndex < results.size(); shardIndex++) {
+      String damageMessage = results.get(shardIndex).damageMessage();
+      if (damageMessage != null) {
+        if (!keptBackups.isEmpty()) {
+          throw new IOException(
+              damageMessage
+                  + ", so no backup can be restored; replace it from a copy, or expire them all with --keep-last 1");
+        }
+        damagedShards.add(shardIndex);
       }
-      damagedShards.add(shardIndex);
-      return Set.of();
+      usedPackNames.addAll(results.get(shardIndex).packNames());
     }
   }
 
@@ -145,39 +149,51 @@ final class RepositoryBackup {
       throws IOException, InterruptedException {
     int number = previous.computeNextBackupNumber();
     Manifest.Status status = previous.status();
-    if (status != null && status.keptVersions() != null) {
-      options.report.addKeptVersions(status.keptVersions());
-    }
-    ShardUpdate.Plan plan =
-        new ShardUpdate.Plan(
-            isFull,
-            status == null || status.hasUnresolvedVersions(),
-            keptBackups.isEmpty() ? number : keptBackups.getFirst().number(),
-            createPurgeFinisher(scanner.getHeader()),
-            options.report);
-    List<Manifest.@Nullable StoredObject> tables = convertTables(plan);
+    int oldestNumber = keptBackups.isEmpty() ? number : keptBackups.getFirst().number();
+    List<Manifest.@Nullable StoredObject> tables = convertTables(oldestNumber);
     ByteArrayOutputStream preambleBytes = new ByteArrayOutputStream();
     BackupFile.Writer writer =
         new BackupFile.Writer(preambleBytes, false, scanner.getHeader().supportsHeldLeaves());
     Progress recordProgress = new Progress("Erasure records written");
     BackupPreamble preamble = BackupPreamble.writeFrames(scanner, writer, true, recordProgress);
-    RuleSet allRules = createRuleSet(preamble.rules().listRules());
-    options.report.setOrders(preamble::hasStandingOrder, allRules);
     BackupProtocol.Header header = preamble.header();
-    long ruleDigest = allRules.getRuleDigest();
+    List<Rule> allRules = selectLastingRules(preamble.rules().listRules());
+    long ruleDigest = new RuleSet(header.hashKey(), allRules).getRuleDigest();
+    BackupTask.Settings settings =
+        new BackupTask.Settings(
+            header.name(),
+            header.databaseId(),
+            header.hashKey(),
+            header.revsLimit(),
+            number,
+            oldestNumber,
+            status == null || status.hasUnresolvedVersions(),
+            options.decisions,
+            status == null
+                ? List.of()
+                : Objects.requireNonNullElse(status.keptVersions(), List.of()),
+            preamble.collectStandingOrderIds(),
+            EncodedRules.encodeRules(allRules));
     // A full backup may end versions that the database has lost, and has never tested.
     boolean testsRules =
         ruleDigest != 0
-            && (isFull || plan.testsAllVersions() || ruleDigest != previous.ruleDigest());
-    List<ShardUpdate.Result> results =
-        mapShards(
+            && (isFull || settings.testsAllVersions() || ruleDigest != previous.ruleDigest());
+    List<BackupTask.Result> taskResults =
+        runner.runTasks(
+            header.databaseId(),
             header.shardCount(),
             index ->
-                updateShard(
+                new BackupTask(
+                    settings,
                     index,
                     tables.isEmpty() ? null : tables.get(index),
-                    plan,
-                    testsRules ? createShardRuleSet(preamble.rules(), index) : null));
+                    isFull ? null : previous.shards().get(index),
+                    testsRules ? encodeShardRules(preamble.rules(), index) : null),
+            BackupTask.Result.class,
+            progress);
+    taskResults.forEach(result -> report.addFindings(result.findings()));
+    List<ShardUpdate.Result> results = taskResults.stream().map(BackupTask.Result::update).toList();
+    checkTablesExist(results);
     preamble.writeOrderProgress(scanner, writer, recordProgress);
     writer.writeFrame(BackupFile.FrameType.END, new byte[0]);
     results.forEach(result -> packNames.addAll(result.packNames()));
@@ -187,13 +203,13 @@ final class RepositoryBackup {
             number,
             BackupProtocol.encodeBody(BackupProtocol.HEADER, header),
             results.stream().mapToLong(ShardUpdate.Result::documentCount).sum(),
-            progress.getCount(),
+            taskResults.stream().mapToLong(BackupTask.Result::changedCount).sum(),
             null));
-    if (options.dropsUnresolved) {
+    if (options.decisions.dropsUnresolved()) {
       backups.replaceAll(
-          backup -> backup.addLostVersions(options.report.countDamagedVersions(backup.number())));
+          backup -> backup.addLostVersions(report.countDamagedVersions(backup.number())));
     }
-    boolean isUnresolved = options.report.hasUnresolvedVersions();
+    boolean isUnresolved = report.hasUnresolvedVersions();
     Instant purgedThrough =
         isUnresolved && !previous.backups().isEmpty() ? previousPurgedThrough : header.time();
     return new Manifest(
@@ -201,7 +217,7 @@ final class RepositoryBackup {
         repository.getKeyDirectoryCount(),
         sourceId,
         ruleDigest,
-        repository.writeObject(preambleBytes.toByteArray()),
+        repository.getObjects().writeObject(preambleBytes.toByteArray()),
         backups,
         results.stream().map(ShardUpdate.Result::shard).toList(),
         new Manifest.Status(
@@ -210,73 +226,59 @@ final class RepositoryBackup {
             source.linkTerm(),
             purgedThrough.getEpochSecond(),
             isUnresolved,
-            options.report.listKeptVersions(plan.oldestBackupNumber())));
+            report.listKeptVersions(oldestNumber)));
   }
 
-  private RuleSet createShardRuleSet(ScannedRules rules, int shardIndex) {
+  /** A node may have written to a copy of the repository, which has the same id. */
+  private void checkTablesExist(List<ShardUpdate.Result> results)
+      throws IOException, InterruptedException {
+    CommandTaskRunner.mapTables(
+        results.size(),
+        index ->
+            () -> {
+              try {
+                return repository
+                    .getObjects()
+                    .store()
+                    .readRange(results.get(index).shard().table().name(), 0, 1);
+              } catch (DamagedObjectException missing) {
+                throw new IOException(
+                    "the new table of shard %d is not in the repository; every node must reach the same storage at its location"
+                        .formatted(index),
+                    missing);
+              }
+            });
+  }
+
+  private static EncodedRules encodeShardRules(ScannedRules rules, int shardIndex) {
     List<Rule> shardRules = new ArrayList<>(rules.listRules(shardIndex));
     shardRules.addAll(rules.listRulesWithMissingTargets());
-    return createRuleSet(shardRules);
+    return EncodedRules.encodeRules(selectLastingRules(shardRules));
   }
 
   /** A plain selector belongs to an order that is limited to the leaves of its time. */
-  private RuleSet createRuleSet(List<Rule> rules) {
-    return new RuleSet(
-        scanner.getHeader().hashKey(),
-        rules.stream().filter(rule -> !(rule.selector() instanceof RuleSelector.Plain)).toList());
-  }
-
-  /** A purge of a user's winning leaf deletes the user, in every backup as in a restore. */
-  private static BinaryOperator<Document> createPurgeFinisher(BackupProtocol.Header header) {
-    return header.name().equals(DatabaseInfo.USER_DATABASE_NAME)
-        ? (state, remainder) ->
-            UserDeletions.applyRestoredPurges(state, remainder, header.revsLimit())
-        : (_, remainder) -> remainder;
-  }
-
-  /** No later scan returns these changes again, so it stores the states unfiltered. */
-  private ShardUpdate.Result updateShard(
-      int shardIndex,
-      Manifest.@Nullable StoredObject table,
-      ShardUpdate.Plan plan,
-      @Nullable RuleSet rules)
-      throws IOException, InterruptedException {
-    try (ShardUpdate update = new ShardUpdate(repository, table, plan)) {
-      ShardPosition position =
-          scanner.scanChanges(
-              shardIndex,
-              plan.isFull()
-                  ? ShardPosition.INITIAL
-                  : previous.shards().get(shardIndex).toPosition(),
-              (_, states) -> {
-                for (Document state : states) {
-                  // The preamble of each backup has all erasure records.
-                  if (!RegistryRecords.isErasureRecord(state)) {
-                    update.addState(state, scanner::readChunk);
-                    progress.addCount(1);
-                  }
-                }
-              });
-      return update.writeTable(position, rules);
-    }
+  private static List<Rule> selectLastingRules(List<Rule> rules) {
+    return rules.stream().filter(rule -> !(rule.selector() instanceof RuleSelector.Plain)).toList();
   }
 
   /** Returns the previous table for each shard of the database, or none without a backup. */
-  private List<Manifest.@Nullable StoredObject> convertTables(ShardUpdate.Plan plan)
+  private List<Manifest.@Nullable StoredObject> convertTables(int oldestNumber)
       throws IOException, InterruptedException {
     BackupProtocol.Header header = scanner.getHeader();
     List<Manifest.Shard> shards = previous.shards();
     ShardSplit split = new ShardSplit(header.hashKey(), shards.size(), header.shardCount());
     List<Manifest.@Nullable StoredObject> tables = new ArrayList<>();
     for (List<Manifest.StoredObject> children :
-        mapShards(
+        CommandTaskRunner.mapTables(
             shards.size(),
             index ->
-                damagedShards.contains(index)
-                    ? List.<Manifest.StoredObject>of()
-                    : split.isIdentity()
-                        ? List.of(shards.get(index).table())
-                        : TableSplitter.splitTable(repository, index, split, plan))) {
+                () ->
+                    damagedShards.contains(index)
+                        ? List.<Manifest.StoredObject>of()
+                        : split.isIdentity()
+                            ? List.of(shards.get(index).table())
+                            : TableSplitter.splitTable(
+                                repository, index, split, oldestNumber, report))) {
       for (int child = 0; child < header.shardCount() / shards.size(); child++) {
         tables.add(children.isEmpty() ? null : children.get(child));
       }
@@ -292,18 +294,5 @@ final class RepositoryBackup {
       System.err.println(
           "purgedb: unused objects remain: " + FailureMessages.describeFailure(failure));
     }
-  }
-
-  private static <T> List<T> mapShards(int shardCount, ShardTask<T> task)
-      throws IOException, InterruptedException {
-    List<CompletableFuture<T>> results = new ArrayList<>();
-    try (TaskPool pool = new TaskPool(MAX_CONCURRENT_SHARD_COUNT)) {
-      for (int index = 0; index < shardCount; index++) {
-        int shardIndex = index;
-        results.add(pool.submitTask(() -> task.runTask(shardIndex)));
-      }
-      pool.awaitTasks();
-    }
-    return results.stream().map(CompletableFuture::join).toList();
   }
 }

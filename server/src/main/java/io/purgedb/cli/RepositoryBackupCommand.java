@@ -31,6 +31,8 @@ final class RepositoryBackupCommand implements Callable<Integer> {
   @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin RepositoryOptions options = new RepositoryOptions();
 
+  @Mixin ShardTaskOptions taskOptions = new ShardTaskOptions();
+
   @Parameters(paramLabel = "DATABASE", description = "The database.")
   String database = "";
 
@@ -75,12 +77,13 @@ final class RepositoryBackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig.checkRange("--keep-last", keptCount, 1, Integer.MAX_VALUE);
-    PurgeReport report =
-        new PurgeReport(
+    PurgeReport.Decisions decisions =
+        new PurgeReport.Decisions(
             keepPath == null ? Set.of() : RestoreReport.readIds(keepPath),
             dropsUnresolved,
             discardsForeignPurges);
-    try (ApiClient client = connection.createClient();
+    try (ShardTaskOptions tasks = taskOptions;
+        ApiClient client = connection.createClient();
         ObjectStore store = options.openStore();
         Repository repository = Repository.open(store, options.keyDirectories)) {
       if (repository.countUnreachableKeys() > 0 && !confirmsDestroyedKeys) {
@@ -108,13 +111,15 @@ final class RepositoryBackupCommand implements Callable<Integer> {
         checkCluster(previous, source, sourceId, registration);
         purgedThrough = registration.computePurgedThrough(previous, source);
       }
-      registration.saveEntry(purgedThrough);
-      Manifest next =
+      RepositoryBackup backup =
           new RepositoryBackup(
-                  repository,
-                  scanner,
-                  new RepositoryBackup.Options(keptCount, isFull, dropsUnresolved, report))
-              .writeBackup(source, sourceId, purgedThrough);
+              repository,
+              scanner,
+              tasks.openRunner(connection, options, repository),
+              new RepositoryBackup.Options(keptCount, isFull, decisions));
+      registration.saveEntry(purgedThrough);
+      Manifest next = backup.writeBackup(source, sourceId, purgedThrough);
+      PurgeReport report = backup.getReport();
       printResult(previous, next, report);
       scanner.reportCompletion(false);
       registration.saveEntry(RepositoryRegistration.getPurgedThrough(next));

@@ -61,16 +61,17 @@ final class RepositoryCommand {
       if (!manifest.backups().isEmpty()) {
         manifest.backups().forEach(RepositoryCommand::decodeHeader);
         RepositoryFrames frames = new RepositoryFrames(repository);
-        frames.readRegistry(BackupFile.Frame::decodeStates);
+        frames.readRegistry(_ -> {});
         for (int index = 0; index < manifest.shards().size(); index++) {
           int shardIndex = index;
           pool.submitTask(
               () -> {
-                frames.readDocuments(
-                    shardIndex,
-                    null,
-                    _ -> true,
-                    frame -> progress.addCount(frame.decodeStates().size()));
+                frames
+                    .openShard(
+                        shardIndex,
+                        _ -> true,
+                        frame -> progress.addCount(frame.listStates().size()))
+                    .readDocuments(null);
                 return true;
               });
         }

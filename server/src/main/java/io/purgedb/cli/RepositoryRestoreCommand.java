@@ -3,20 +3,24 @@ package io.purgedb.cli;
 import io.purgedb.cli.BackupUploader.Part;
 import io.purgedb.cluster.RepositoryProperties;
 import io.purgedb.http.backup.BackupProtocol;
-import io.purgedb.model.Document;
 import io.purgedb.model.Partition;
 import io.purgedb.model.Routing;
+import io.purgedb.model.RuleId;
 import io.purgedb.node.ConfigException;
 import io.purgedb.repository.Manifest;
 import io.purgedb.repository.ObjectStore;
 import io.purgedb.repository.Repository;
+import io.purgedb.repository.task.RestoreTarget;
+import io.purgedb.repository.task.RestoreTask;
+import io.purgedb.transfer.ApiException;
+import io.purgedb.transfer.FrameSource;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,6 +35,8 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
   @Mixin RepositoryOptions options = new RepositoryOptions();
   @Mixin RestoreUpload upload = new RestoreUpload();
 
+  @Mixin ShardTaskOptions taskOptions = new ShardTaskOptions();
+
   @Option(names = "--backup", paramLabel = "NUMBER", description = "Default: the latest.")
   @Nullable Integer number;
 
@@ -40,11 +46,10 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
           "Restore only this partition and the design documents, into a cluster without the database.")
   @Nullable String partitionName;
 
-  private volatile boolean isPartitionFound;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (ObjectStore store = options.openStore();
+    try (ShardTaskOptions tasks = taskOptions;
+        ObjectStore store = options.openStore();
         Repository repository = Repository.open(store, options.keyDirectories)) {
       List<Manifest.Backup> backups = repository.getManifest().backups();
       Manifest.Backup backup =
@@ -57,7 +62,7 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
                           "the repository has no such backup; run repository list"));
       BackupProtocol.Header header = RepositoryCommand.decodeHeader(backup);
       BackupProtocol.Header latestHeader = RepositoryCommand.decodeHeader(backups.getLast());
-      Predicate<byte[]> isSelectedId = createIdFilter(header);
+      checkPartition(header);
       upload.checkConfirmedTime("the repository", latestHeader);
       if (backup.getLostCount() > 0 && !upload.dropsUnresolved) {
         throw new ConfigException(
@@ -71,30 +76,58 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
           IntStream.range(0, backup.number() == backups.getLast().number() ? 0 : shardCount)
               .<FrameSource>mapToObj(
                   shardIndex ->
-                      consumer ->
-                          source.readLaterDocuments(
-                              shardIndex, backup.number(), isSelectedId, consumer))
+                      sink ->
+                          source
+                              .openShard(
+                                  shardIndex, RestoreTask.createIdFilter(partitionName), sink)
+                              .readLaterStates(backup.number(), backups.getLast().number()))
               .map(frames -> new Part(shardCount, frames))
               .toList();
+      ShardTaskRunner runner = tasks.openRunner(upload.connection, options, repository);
       upload.restoreDatabase(
           registerRepository(repository, header.withRestrictionsOf(latestHeader)),
           List.of(
               backups.getLast().getLostCount() == 0
                   ? RestoreSource.createWithHistory(registry, laterDocuments)
                   : RestoreSource.createWithoutHistory(registry)),
-          // The tables have the latest shard count, and the packs keep the keys of their backup.
-          IntStream.range(0, shardCount)
-              .<FrameSource>mapToObj(
-                  shardIndex ->
-                      consumer ->
-                          source.readDocuments(shardIndex, backup.number(), isSelectedId, consumer))
-              .map(frames -> new Part(header.shardCount(), frames))
-              .toList(),
-          partitionName == null ? null : new Partition(partitionName),
-          partitionName == null ? backup.documentCount() : 0,
-          () -> checkPartitionFound(backup));
+          (target, _) ->
+              uploadDocuments(
+                  runner, repository.getManifest(), backup, source.getOrderIds(), target),
+          partitionName == null ? null : new Partition(partitionName));
       return 0;
     }
+  }
+
+  private List<RestoreTarget.Result> uploadDocuments(
+      ShardTaskRunner runner,
+      Manifest manifest,
+      Manifest.Backup backup,
+      Set<RuleId> orderIds,
+      RestoreTarget target)
+      throws IOException, InterruptedException {
+    // The tables have the latest shard count, and the packs keep the keys of their backup.
+    int backupShardCount = RepositoryCommand.decodeHeader(backup).shardCount();
+    List<RestoreTask.Result> results =
+        runner.runTasks(
+            target.stagingId(),
+            manifest.shards().size(),
+            index ->
+                new RestoreTask(
+                    target,
+                    manifest.shards().get(index).table(),
+                    backup.number(),
+                    backupShardCount,
+                    orderIds,
+                    partitionName),
+            RestoreTask.Result.class,
+            new Progress("Entries restored", partitionName == null ? backup.documentCount() : 0));
+    if (partitionName != null
+        && results.stream().noneMatch(RestoreTask.Result::hasPartitionDocument)) {
+      throw new ConfigException(
+          "nothing was restored, because backup %d has no document in the partition %s"
+              .formatted(backup.number(), partitionName));
+    }
+    return results.stream().map(RestoreTask.Result::upload).toList();
   }
 
   /** Makes the restored database list the repository from the start, and returns its header. */
@@ -142,18 +175,10 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void checkPartitionFound(Manifest.Backup backup) {
-    if (partitionName != null && !isPartitionFound) {
-      throw new ConfigException(
-          "nothing was restored, because backup %d has no document in the partition %s"
-              .formatted(backup.number(), partitionName));
-    }
-  }
-
-  private Predicate<byte[]> createIdFilter(BackupProtocol.Header header)
+  private void checkPartition(BackupProtocol.Header header)
       throws IOException, InterruptedException {
     if (partitionName == null) {
-      return _ -> true;
+      return;
     }
     if (upload.replacesDatabase) {
       throw new ConfigException(
@@ -170,13 +195,5 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
                 .formatted(getTargetName(header)));
       }
     }
-    Partition partition = new Partition(partitionName);
-    return id -> {
-      boolean isInPartition = partition.containsId(id);
-      if (isInPartition) {
-        isPartitionFound = true;
-      }
-      return isInPartition || Document.isDesignId(id);
-    };
   }
 }

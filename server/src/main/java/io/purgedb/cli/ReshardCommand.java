@@ -1,6 +1,7 @@
 package io.purgedb.cli;
 
 import io.purgedb.cluster.lifecycle.RestorePhase;
+import io.purgedb.transfer.ApiException;
 import java.io.IOException;
 import java.util.Map;
 import java.util.UUID;

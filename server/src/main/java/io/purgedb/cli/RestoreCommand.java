@@ -7,7 +7,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.ShardSplit;
 import io.purgedb.node.ConfigException;
 import io.purgedb.runtime.encryption.WrappingKey;
-import io.purgedb.shard.StateScan;
+import io.purgedb.transfer.TransferFrame;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +26,8 @@ import picocli.CommandLine.Parameters;
     description = "Restore a backup without the documents that were purged since.",
     footer = "It needs --replace if the database still exists, and otherwise --registry.")
 final class RestoreCommand implements Callable<Integer> {
+
+  private static final int MAX_REQUEST_COUNT = 48;
 
   @Mixin RestoreUpload upload = new RestoreUpload();
   @Mixin BackupKeyOptions keyOptions = new BackupKeyOptions();
@@ -77,10 +79,15 @@ final class RestoreCommand implements Callable<Integer> {
       upload.restoreDatabase(
           mergeHeaders(header, registryHeader, keys),
           sources,
-          List.of(new Part(header.shardCount(), secondPass)),
-          null,
-          0,
-          () -> {});
+          (target, cluster) ->
+              List.of(
+                  target.uploadDocuments(
+                      secondPass,
+                      header.shardCount(),
+                      MAX_REQUEST_COUNT,
+                      cluster,
+                      new Progress("Entries restored")::addCount)),
+          null);
       return 0;
     }
   }
@@ -123,19 +130,18 @@ final class RestoreCommand implements Callable<Integer> {
             reader.readFrames(
                 frame ->
                     consumer.acceptFrame(
-                        reader.mayHaveLateReceipts() && frame.type() == BackupFile.FrameType.STATES
-                            ? resetLateReceipts(header, frame)
+                        reader.mayHaveLateReceipts()
+                                && frame instanceof TransferFrame.States(List<Document> states)
+                            ? resetLateReceipts(header, states)
                             : frame)));
   }
 
-  private static BackupFile.Frame resetLateReceipts(
-      BackupProtocol.Header header, BackupFile.Frame frame) {
-    List<Document> states =
-        frame.decodeStates().stream()
+  private static TransferFrame resetLateReceipts(
+      BackupProtocol.Header header, List<Document> states) {
+    return new TransferFrame.States(
+        states.stream()
             .map(state -> RestoredOrders.resetIfSavedAfter(state, header.time(), header.hashKey()))
-            .toList();
-    return new BackupFile.Frame(
-        frame.type(), BackupProtocol.encodeBody(StateScan.DOCUMENTS, states));
+            .toList());
   }
 
   private void checkRegistry(

@@ -1,15 +1,15 @@
 package io.purgedb.cli;
 
-import io.purgedb.backup.RuleBatch;
 import io.purgedb.cli.BackupUploader.Part;
 import io.purgedb.erasure.RestoredOrders;
-import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.repository.DamagedObjectException;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
+import io.purgedb.transfer.RuleBatch;
+import io.purgedb.transfer.TransferFrame;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashMap;
@@ -61,9 +61,9 @@ final class RestoreSource {
         registry, (frame, states) -> collectOrderIds(frame, states, backupTime));
   }
 
-  private void collectOrderIds(BackupFile.Frame frame, List<Document> states, Instant backupTime) {
-    if (frame.type() == BackupFile.FrameType.RULES) {
-      BackupProtocol.decodeBody(RuleBatch.CODEC, frame.payload()).rules().forEach(this::addRule);
+  private void collectOrderIds(TransferFrame frame, List<Document> states, Instant backupTime) {
+    if (frame instanceof TransferFrame.Rules(RuleBatch batch)) {
+      batch.rules().forEach(this::addRule);
     }
     for (Document state : states) {
       if (RegistryRecords.isReceipt(state) && !state.leaves().isEmpty()) {

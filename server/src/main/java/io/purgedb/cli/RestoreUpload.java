@@ -7,6 +7,10 @@ import io.purgedb.http.Json;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Partition;
 import io.purgedb.node.ConfigException;
+import io.purgedb.repository.task.ClusterAccess;
+import io.purgedb.repository.task.EncodedRules;
+import io.purgedb.repository.task.RestoreTarget;
+import io.purgedb.rule.Rule;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,6 +25,13 @@ import tools.jackson.databind.JsonNode;
 
 /** Uploads a backup to the restore job of a cluster, and reports its result. */
 final class RestoreUpload {
+  /** Uploads the documents of the backup. The restore is discarded if it throws. */
+  @FunctionalInterface
+  interface DocumentUpload {
+    List<RestoreTarget.Result> uploadDocuments(RestoreTarget target, ClusterAccess cluster)
+        throws IOException, InterruptedException;
+  }
+
   @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin ErasedSelectorOptions erasedSelectors = new ErasedSelectorOptions();
 
@@ -62,18 +73,12 @@ final class RestoreUpload {
   private volatile boolean needsAbort;
   private volatile boolean isUploaded;
 
-  /**
-   * @param partition the only one in {@code documents}, or null
-   * @param expectedCount the number of entries in {@code documents}, or 0 if it is unknown
-   * @param uploadCheck runs after the upload, and discards the restore if it throws
-   */
+  /** {@code partition} is the only one in {@code documents}, or null. */
   void restoreDatabase(
       BackupProtocol.Header header,
       List<RestoreSource> sources,
-      List<BackupUploader.Part> documents,
-      @Nullable Partition partition,
-      long expectedCount,
-      Runnable uploadCheck)
+      DocumentUpload documents,
+      @Nullable Partition partition)
       throws IOException, InterruptedException {
     Set<String> keepIds = keepPath == null ? Set.of() : RestoreReport.readIds(keepPath);
     String targetName = name != null ? name : header.name();
@@ -93,7 +98,7 @@ final class RestoreUpload {
         RestoreClient restore = beginRestore(client, targetName, beginBody);
         restore.waitWhileInPhase(RestorePhase.MERGING_REGISTRY);
         RestoreReport report = new RestoreReport();
-        BackupUploader uploader = new BackupUploader(restore, header.hashKey(), keepIds, report);
+        BackupUploader uploader = new BackupUploader(restore, header.hashKey());
         for (RestoreSource source : sources) {
           source.uploadRegistry(uploader, header.time());
         }
@@ -103,13 +108,21 @@ final class RestoreUpload {
             AdminJson.MAPPER.readValue(
                 restore.sendRequest("later_orders", encodeOrderRequest(header, Set.of())),
                 ErasedSelector[].class);
-        LaterOrderFilter filter =
-            new LaterOrderFilter(
-                erasedSelectors.createRules(header.hashKey(), List.of(laterOrders), partition));
-        long entryCount =
-            uploader.uploadDocuments(
-                documents.stream().map(filter::filterPart).toList(), expectedCount);
-        uploadCheck.run();
+        List<Rule> erasedRules =
+            erasedSelectors.createRules(header.hashKey(), List.of(laterOrders), partition);
+        RestoreTarget target =
+            new RestoreTarget(
+                restore.id(),
+                header.hashKey(),
+                uploader.getShardCount(),
+                keepIds,
+                EncodedRules.encodeRules(erasedRules));
+        long entryCount = 0;
+        for (RestoreTarget.Result result :
+            documents.uploadDocuments(target, new HttpClusterAccess(client))) {
+          entryCount += result.entryCount();
+          result.batchResults().forEach(report::addResult);
+        }
         report.printDocuments(keepIds);
         if (report.hasUnresolvedDocuments() && !dropsUnresolved) {
           throw new ConfigException(

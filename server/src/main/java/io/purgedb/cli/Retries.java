@@ -1,6 +1,8 @@
 package io.purgedb.cli;
 
 import io.purgedb.runtime.Backoff;
+import io.purgedb.transfer.ApiException;
+import io.purgedb.transfer.BlockingOperation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -11,10 +13,6 @@ import java.util.function.Predicate;
  * Repeats an idempotent operation with exponential backoff, for a minute after its first failure.
  */
 final class Retries {
-  @FunctionalInterface
-  interface Operation<T> {
-    T call() throws IOException, InterruptedException;
-  }
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
@@ -34,18 +32,19 @@ final class Retries {
   }
 
   /** Retries while the node answers 503. */
-  static <T> T callWithRetries(Operation<T> operation) throws IOException, InterruptedException {
+  static <T> T callWithRetries(BlockingOperation<T> operation)
+      throws IOException, InterruptedException {
     return callWithRetries(
         operation, failure -> failure instanceof ApiException error && error.getStatus() == 503);
   }
 
-  static <T> T callWithRetries(Operation<T> operation, Predicate<IOException> isRetryable)
+  static <T> T callWithRetries(BlockingOperation<T> operation, Predicate<IOException> isRetryable)
       throws IOException, InterruptedException {
     return callWithRetries(operation, isRetryable, System::nanoTime);
   }
 
   static <T> T callWithRetries(
-      Operation<T> operation, Predicate<IOException> isRetryable, LongSupplier clock)
+      BlockingOperation<T> operation, Predicate<IOException> isRetryable, LongSupplier clock)
       throws IOException, InterruptedException {
     Long firstFailureNanos = null;
     long startNanos = clock.getAsLong();

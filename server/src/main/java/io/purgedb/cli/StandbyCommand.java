@@ -4,6 +4,7 @@ import io.purgedb.admin.AdminJson;
 import io.purgedb.http.backup.StandbyRoutes;
 import io.purgedb.node.ConfigException;
 import io.purgedb.standby.LinkStatus;
+import io.purgedb.transfer.ApiException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

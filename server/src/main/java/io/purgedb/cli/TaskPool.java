@@ -1,5 +1,6 @@
 package io.purgedb.cli;
 
+import io.purgedb.transfer.BlockingOperation;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -30,7 +31,7 @@ final class TaskPool implements AutoCloseable {
     executor = Executors.newFixedThreadPool(maxTaskCount);
   }
 
-  <T> CompletableFuture<T> submitTask(Retries.Operation<T> task)
+  <T> CompletableFuture<T> submitTask(BlockingOperation<T> task)
       throws IOException, InterruptedException {
     acquirePermit();
     CompletableFuture<T> result = new CompletableFuture<>();

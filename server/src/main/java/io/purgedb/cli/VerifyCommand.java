@@ -9,6 +9,7 @@ import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.node.ConfigException;
 import io.purgedb.node.NodeConfig;
 import io.purgedb.runtime.Futures;
+import io.purgedb.transfer.ApiException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

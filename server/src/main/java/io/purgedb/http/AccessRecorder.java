@@ -7,6 +7,7 @@ import io.purgedb.accesslog.AccessLogWriter;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
 import io.purgedb.model.Routing;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -160,6 +161,27 @@ public final class AccessRecorder {
           database,
           ids.stream().map(id -> id.getBytes(StandardCharsets.UTF_8)).toList());
     }
+  }
+
+  /**
+   * Logs the documents that a node reads for a backup. Throws status 503 if the log is backlogged.
+   */
+  public void recordBackupPage(DatabaseInfo database, String user, List<Document> states) {
+    if (!database.hasAccessLog()) {
+      return;
+    }
+    if (writer.isBacklogged()) {
+      throw DatabaseException.createUnavailable("This node cannot write its access log.");
+    }
+    appendEntries(
+        () -> {
+          JsonWriter entry = beginEntry();
+          entry.writeName("database").writeString(database.getPublicName());
+          entry.writeName("user").writeString(user);
+          return entry.writeName("event").writeString("backup");
+        },
+        database,
+        states.stream().map(Document::id).filter(Request::isLoggedId).toList());
   }
 
   private JsonWriter beginEntry() {

@@ -100,11 +100,18 @@ public final class AuditLog {
 
   public static void logEvent(Request request, String operationName, Map<String, ?> details) {
     Map<String, Object> event = new LinkedHashMap<>();
-    event.put("operation", operationName);
-    event.put("user", getUserName(request));
+
     if (request.database != null || request.getMethod().equals(HttpMethod.DELETE)) {
       event.put("database", request.getSegments().getFirst());
     }
+    event.putAll(details);
+    logEvent(getUserName(request), operationName, event);
+  }
+
+  public static void logEvent(String userName, String operationName, Map<String, ?> details) {
+    Map<String, Object> event = new LinkedHashMap<>();
+    event.put("operation", operationName);
+    event.put("user", userName);
     event.putAll(details);
     LOGGER.info("{}", Json.serializeToAscii(event));
   }

@@ -162,7 +162,7 @@ public final class Request {
 
   /** Adds a document to the request's next entry in the access log, if its database has one. */
   public void recordAccess(byte[] id) {
-    if (isLogged() && id.length > 0 && id[0] != '_' && !HiddenIds.isHidden(id)) {
+    if (isLogged() && isLoggedId(id)) {
       synchronized (this) {
         if (accessedIds == null) {
           accessedIds = new LinkedHashSet<>();
@@ -170,6 +170,10 @@ public final class Request {
         accessedIds.add(ByteBuffer.wrap(id));
       }
     }
+  }
+
+  static boolean isLoggedId(byte[] id) {
+    return id.length > 0 && id[0] != '_' && !HiddenIds.isHidden(id);
   }
 
   public boolean isLogged() {

@@ -53,6 +53,7 @@ final class RouteClasses {
   static int getBodyExpansionFactor(String pattern, WorkClass workClass) {
     return pattern.endsWith("/_bulk_docs")
             || RESTORE_PATTERNS.contains(pattern)
+            || pattern.equals("/_shard_tasks")
             || (workClass == WorkClass.WRITE && !PURGE_PATTERNS.contains(pattern))
         ? DOCUMENT_EXPANSION_FACTOR
         : TREE_EXPANSION_FACTOR;

@@ -440,4 +440,9 @@ public final class Document {
   public String toString() {
     return "Document" + List.of(key, leaves, covers, version, stemVersion);
   }
+
+  /** An order without a receipt could never be released, so its covers must not refuse writes. */
+  public Document retainOrderIds(Set<RuleId> orderIds) {
+    return new Document(key, id, leaves, covers.retainOrderIds(orderIds), version, stemVersion);
+  }
 }

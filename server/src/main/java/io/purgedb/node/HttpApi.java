@@ -36,7 +36,9 @@ import io.purgedb.http.auth.SessionCookies;
 import io.purgedb.http.auth.TokenVerifier;
 import io.purgedb.http.auth.UserDirectory;
 import io.purgedb.http.backup.BackupRoutes;
+import io.purgedb.http.backup.ShardTaskRoutes;
 import io.purgedb.http.backup.StandbyRoutes;
+import io.purgedb.http.backup.TaskAuditor;
 import io.purgedb.http.device.DeviceRegistry;
 import io.purgedb.http.device.DeviceRoutes;
 import io.purgedb.http.document.DocumentRoutes;
@@ -58,11 +60,15 @@ import io.purgedb.metrics.MachineMetrics;
 import io.purgedb.metrics.MetricsRoute;
 import io.purgedb.pipeline.EditPipeline;
 import io.purgedb.replication.Replication;
+import io.purgedb.repository.task.LocalClusterAccess;
+import io.purgedb.repository.task.TaskExecutor;
+import io.purgedb.repository.task.TaskService;
 import io.purgedb.runtime.linux.BootClock;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.scheduler.CpuBudget;
 import io.purgedb.standby.PeerCluster;
 import io.purgedb.standby.StandbyService;
+import io.purgedb.transfer.Waiter;
 import io.purgedb.users.Account;
 import io.purgedb.users.PasswordHash;
 import io.purgedb.users.UserDeletions;
@@ -75,6 +81,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -157,6 +164,8 @@ final class HttpApi {
 
     new AdminRoutes(admin, loadMonitor::getCurrent).addTo(routes);
     new BackupRoutes(backups, metadata, admin).addTo(routes);
+    new ShardTaskRoutes(createTaskService(config.nodeId(), workers, backups, accessRecorder))
+        .addTo(routes);
     StandbyService standbys =
         new StandbyService(
             backups.getContext(), peerCluster, workers.getFirst().getJobRunner(), config.nodeId());
@@ -249,5 +258,25 @@ final class HttpApi {
       }
     }
     return false;
+  }
+
+  private static TaskService createTaskService(
+      int nodeId, List<Worker> workers, BackupService backups, AccessRecorder accessRecorder) {
+    AtomicInteger taskCount = new AtomicInteger();
+    TaskExecutor.AccessFactory accessFactory =
+        userName ->
+            new LocalClusterAccess(
+                backups,
+                nodeId,
+                workers.get(Math.floorMod(taskCount.getAndIncrement(), workers.size())).getLoop(),
+                Waiter.BLOCKING,
+                new TaskAuditor(accessRecorder, userName));
+    Worker first = workers.getFirst();
+    return new TaskService(
+        first.getLoop(),
+        first.getParts().rpc(),
+        backups.getContext().metadata(),
+        new TaskExecutor(
+            first.getLoop(), accessFactory, workers.size(), Runtime.getRuntime().maxMemory()));
   }
 }

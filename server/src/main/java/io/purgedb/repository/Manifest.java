@@ -25,7 +25,13 @@ public record Manifest(
     List<Shard> shards,
     @Nullable Status status) {
   /** An object that is one encrypted block. */
-  public record StoredObject(String name, byte[] key) {}
+  public record StoredObject(String name, byte[] key) {
+    public StoredObject {
+      if (name.contains("/")) {
+        throw new IllegalArgumentException("the name of an object must have no slash");
+      }
+    }
+  }
 
   /**
    * One restorable state of the database.

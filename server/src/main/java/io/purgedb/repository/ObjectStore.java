@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Immutable objects with flat names. Thread-safe. */
 public interface ObjectStore extends Closeable {
@@ -12,6 +13,14 @@ public interface ObjectStore extends Closeable {
     return location.startsWith("s3:")
         ? new S3Store(location.substring("s3:".length()))
         : new DirectoryStore(Path.of(location));
+  }
+
+  /** Opens a directory if {@code credentials} is null, and else the bucket {@code s3:URL}. */
+  static ObjectStore open(String location, @Nullable BucketCredentials credentials)
+      throws IOException {
+    return credentials == null
+        ? new DirectoryStore(Path.of(location))
+        : new S3Store(location.replaceFirst("^s3:", ""), credentials);
   }
 
   /** Stores the object durably. After a failure it is whole or absent. */

@@ -9,6 +9,7 @@ import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.RuleId;
 import io.purgedb.repository.KeyTable.Version;
 import io.purgedb.repository.Manifest.KeptVersion;
 import io.purgedb.rule.RuleSet;
@@ -19,37 +20,72 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 
 /**
  * Decides, by the operator's options, about the versions to which a purge only may apply, and
  * collects what one backup has purged and left unresolved. Thread-safe.
  */
 public final class PurgeReport {
+  /** The operator's options. */
+  public record Decisions(
+      Set<String> keepIds, boolean dropsUnresolved, boolean discardsForeignPurges) {}
+
+  /** The backups that have one unreadable version. */
+  public record Damage(int firstBackup, int endBackup) {}
+
+  /** The content of a report, for {@link #addFindings}. */
+  public record Findings(
+      List<String> ambiguousIds,
+      List<String> foreignIds,
+      List<String> damageMessages,
+      List<Damage> damagedVersions,
+      List<KeptVersion> keptVersions,
+      long purgedCount) {}
+
   private final Set<String> keepIds;
   private final boolean dropsUnresolved;
   private final boolean discardsForeignPurges;
   private final SortedSet<String> ambiguousIds = new TreeSet<>();
   private final SortedSet<String> foreignIds = new TreeSet<>();
   private final SortedSet<String> damageMessages = new TreeSet<>();
-  private final List<Version> damagedVersions = new ArrayList<>();
+  private final List<Damage> damagedVersions = new ArrayList<>();
   private final Set<KeptVersion> keptVersions = new LinkedHashSet<>();
   private BiPredicate<Document, Covers> isErasedByOrder = (_, _) -> false;
   private long purgedCount;
 
-  public PurgeReport(Set<String> keepIds, boolean dropsUnresolved, boolean discardsForeignPurges) {
-    this.keepIds = keepIds;
-    this.dropsUnresolved = dropsUnresolved;
-    this.discardsForeignPurges = discardsForeignPurges;
+  public PurgeReport(Decisions decisions) {
+    keepIds = decisions.keepIds;
+    dropsUnresolved = decisions.dropsUnresolved;
+    discardsForeignPurges = decisions.discardsForeignPurges;
   }
 
   /** Sets the erasure orders, whose standing targets and earlier matches no option can keep. */
-  public synchronized void setOrders(Predicate<Covers> hasStandingOrder, RuleSet rules) {
+  public synchronized void setOrders(Set<RuleId> standingOrderIds, RuleSet rules) {
     isErasedByOrder =
         (state, covers) ->
-            hasStandingOrder.test(covers)
+            covers.orderIds().stream().anyMatch(standingOrderIds::contains)
                 || state.leaves().stream()
                     .anyMatch(leaf -> rules.violatesAppliedOrder(state, leaf, covers));
+  }
+
+  public synchronized Findings getFindings() {
+    return new Findings(
+        listAmbiguousIds(),
+        listForeignIds(),
+        listDamageMessages(),
+        List.copyOf(damagedVersions),
+        List.copyOf(keptVersions),
+        purgedCount);
+  }
+
+  /** Adds the report of one shard. */
+  public synchronized void addFindings(Findings findings) {
+    ambiguousIds.addAll(findings.ambiguousIds);
+    foreignIds.addAll(findings.foreignIds);
+    damageMessages.addAll(findings.damageMessages);
+    damagedVersions.addAll(findings.damagedVersions);
+    keptVersions.addAll(findings.keptVersions);
+    purgedCount += findings.purgedCount;
   }
 
   /** Adds the decisions of earlier backups. */
@@ -83,7 +119,9 @@ public final class PurgeReport {
 
   /** Returns the number of versions of a backup that had to be tested, and were unreadable. */
   public synchronized long countDamagedVersions(int backupNumber) {
-    return damagedVersions.stream().filter(version -> version.isInBackup(backupNumber)).count();
+    return damagedVersions.stream()
+        .filter(damage -> damage.firstBackup <= backupNumber && backupNumber < damage.endBackup)
+        .count();
   }
 
   public synchronized boolean hasUnresolvedVersions() {
@@ -130,13 +168,13 @@ public final class PurgeReport {
 
   /** Returns whether the unreadable {@code version} is destroyed. */
   synchronized boolean resolveDamage(Version version, DamagedObjectException damage) {
-    damagedVersions.add(version);
+    damagedVersions.add(new Damage(version.firstBackup(), version.endBackup()));
     damageMessages.add(String.valueOf(damage.getMessage()));
-    return isDropped(version);
+    return isDropped(damagedVersions.getLast());
   }
 
   /** Later backups would silently lack a current version. */
-  private boolean isDropped(Version damaged) {
-    return dropsUnresolved && !damaged.isCurrent();
+  private boolean isDropped(Damage damage) {
+    return dropsUnresolved && damage.endBackup != Version.NO_END;
   }
 }

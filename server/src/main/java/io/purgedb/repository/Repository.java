@@ -72,12 +72,7 @@ public final class Repository implements Closeable {
     if (!names.contains(CONFIG_NAME)) {
       throw new IOException("there is no repository at that location; run repository init");
     }
-    String config = new String(store.readObject(CONFIG_NAME), StandardCharsets.UTF_8).strip();
-    if (!config.matches(CONFIG_PREFIX + "[0-9a-f-]{36}")) {
-      throw new IOException("config in the repository is damaged, or has a later format than 5");
-    }
-    KeyDirectories keys =
-        new KeyDirectories(keyDirectories, config.substring(CONFIG_PREFIX.length()));
+    KeyDirectories keys = new KeyDirectories(keyDirectories, readId(store));
     try {
       return new Repository(store, keys, readRoot(store, keys, listVersions(names)));
     } catch (IOException failure) {
@@ -94,25 +89,21 @@ public final class Repository implements Closeable {
     return keys.getRepositoryId();
   }
 
-  public byte[] readObject(StoredObject object) throws IOException {
-    return decryptObject(store, object);
+  public StoredObjects getObjects() {
+    return openObjects(store);
   }
 
   public KeyTable readTable(int shardIndex) throws IOException {
-    return readTable(getManifest().shards().get(shardIndex).table());
+    return getObjects().readTable(getManifest().shards().get(shardIndex).table());
   }
 
-  KeyTable readTable(StoredObject table) throws IOException {
-    return KeyTable.decodeTable(readObject(table));
-  }
-
-  /** Stores {@code content} under a new key, and reads it back. */
-  public StoredObject writeObject(byte[] content) throws IOException {
-    try (BlockCipher cipher = new BlockCipher()) {
-      StoredObject object = new StoredObject("table-" + UUID.randomUUID(), cipher.createKey());
-      writeAndVerify(cipher, object, content);
-      return object;
+  /** Returns the id of the repository in {@code store}. */
+  public static String readId(ObjectStore store) throws IOException {
+    String config = new String(store.readObject(CONFIG_NAME), StandardCharsets.UTF_8).strip();
+    if (!config.matches(CONFIG_PREFIX + "[0-9a-f-]{36}")) {
+      throw new IOException("config in the repository is damaged, or has a later format than 5");
     }
+    return config.substring(CONFIG_PREFIX.length());
   }
 
   /** Aborts every unfinished backup, and returns a version that none has used. */
@@ -134,10 +125,11 @@ public final class Repository implements Closeable {
     }
     byte[] key = keys.readKeys(next.version()).getFirst();
     try (BlockCipher cipher = new BlockCipher()) {
-      writeAndVerify(
-          cipher,
-          new StoredObject(MANIFEST_PREFIX + next.version(), key),
-          JsonMapper.shared().writeValueAsBytes(next));
+      getObjects()
+          .writeAndVerify(
+              cipher,
+              new StoredObject(MANIFEST_PREFIX + next.version(), key),
+              JsonMapper.shared().writeValueAsBytes(next));
     }
     root = new Root(next, key);
     keys.destroyKeysExcept(Set.of(next.version()));
@@ -190,12 +182,6 @@ public final class Repository implements Closeable {
     keys.close();
   }
 
-  private void writeAndVerify(BlockCipher cipher, StoredObject object, byte[] content)
-      throws IOException {
-    store.writeObject(object.name(), cipher.encryptBlock(object.key(), content));
-    decryptObject(store, object);
-  }
-
   private void createKey(int version) throws IOException {
     try (BlockCipher cipher = new BlockCipher()) {
       keys.writeKey(version, cipher.createKey());
@@ -232,7 +218,8 @@ public final class Repository implements Closeable {
     for (int version : highestKeyVersion < versions.getFirst() ? List.<Integer>of() : versions) {
       for (byte[] key : keys.readKeys(version)) {
         try {
-          byte[] json = decryptObject(store, new StoredObject(MANIFEST_PREFIX + version, key));
+          byte[] json =
+              openObjects(store).readObject(new StoredObject(MANIFEST_PREFIX + version, key));
           return new Root(JsonMapper.shared().readValue(json, Manifest.class), key);
         } catch (DamagedObjectException wrongKey) {
           failure = wrongKey;
@@ -242,9 +229,7 @@ public final class Repository implements Closeable {
     throw failure;
   }
 
-  private static byte[] decryptObject(ObjectStore store, StoredObject object) throws IOException {
-    try (BlockCipher cipher = new BlockCipher()) {
-      return cipher.decryptBlock(object.key(), store.readObject(object.name()), object.name());
-    }
+  private static StoredObjects openObjects(ObjectStore store) {
+    return new StoredObjects(store, StoredObjects.MemoryAccount.UNLIMITED);
   }
 }

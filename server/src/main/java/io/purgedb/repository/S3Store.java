@@ -8,10 +8,14 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -41,14 +45,25 @@ final class S3Store implements ObjectStore {
   private volatile Duration uploadTimeout;
 
   S3Store(String url) throws IOException {
+    this(url, createEnvironmentProvider(), readRegion(), MIN_UPLOAD_TIMEOUT);
+  }
+
+  S3Store(String url, BucketCredentials credentials) throws IOException {
     this(
         url,
-        AwsCredentialsProviderChain.of(
-            EnvironmentVariableCredentialsProvider.create(), ProfileCredentialsProvider.create()),
+        StaticCredentialsProvider.create(
+            credentials.sessionToken() == null
+                ? AwsBasicCredentials.create(
+                    credentials.accessKeyId(), credentials.secretAccessKey())
+                : AwsSessionCredentials.create(
+                    credentials.accessKeyId(),
+                    credentials.secretAccessKey(),
+                    credentials.sessionToken())),
+        credentials.region(),
         MIN_UPLOAD_TIMEOUT);
   }
 
-  S3Store(String url, AwsCredentialsProvider credentials, Duration uploadTimeout)
+  S3Store(String url, AwsCredentialsProvider credentials, String region, Duration uploadTimeout)
       throws IOException {
     this.uploadTimeout = uploadTimeout;
     Matcher matcher = URL.matcher(url);
@@ -62,13 +77,36 @@ final class S3Store implements ObjectStore {
         S3Client.builder()
             .endpointOverride(URI.create(matcher.group(1)))
             .forcePathStyle(true)
-            .region(Region.of(System.getenv().getOrDefault("AWS_REGION", "us-east-1")))
+            .region(Region.of(region))
             .credentialsProvider(credentials)
             // Many compatible servers refuse trailing checksums. Each upload has a Content-MD5.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             // Unlike the JDK's client, this one can abort a write that is blocked in TLS.
             .httpClientBuilder(Apache5HttpClient.builder())
             .build();
+  }
+
+  static BucketCredentials resolveCredentials() throws IOException {
+    try {
+      AwsCredentials credentials = createEnvironmentProvider().resolveCredentials();
+      return new BucketCredentials(
+          credentials.accessKeyId(),
+          credentials.secretAccessKey(),
+          credentials instanceof AwsSessionCredentials session ? session.sessionToken() : null,
+          readRegion());
+    } catch (SdkException failure) {
+      throw new IOException(
+          "cannot read the credentials of the bucket: " + failure.getMessage(), failure);
+    }
+  }
+
+  private static AwsCredentialsProvider createEnvironmentProvider() {
+    return AwsCredentialsProviderChain.of(
+        EnvironmentVariableCredentialsProvider.create(), ProfileCredentialsProvider.create());
+  }
+
+  private static String readRegion() {
+    return System.getenv().getOrDefault("AWS_REGION", "us-east-1");
   }
 
   @Override

@@ -1,69 +1,112 @@
 package io.purgedb.repository;
 
 import io.purgedb.model.Document;
-import io.purgedb.repository.KeyTable.Extent;
-import io.purgedb.repository.KeyTable.Version;
+import io.purgedb.model.DocumentSizes;
+import io.purgedb.model.RuleId;
+import io.purgedb.transfer.FrameSink;
+import io.purgedb.transfer.TransferFrame;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Decrypts the versions of one shard. */
+/** Decrypts the versions of one table, as the frames of a backup. Not thread-safe. */
 public final class ShardReader {
-  /** Receives each state between {@link #beginState} and {@link #endState}, with its chunks. */
-  public interface Visitor {
-    /** Returns false to skip the state. */
-    boolean beginState(Document state, boolean hasChunks) throws IOException, InterruptedException;
+  private static final int MAX_BATCH_BYTES = 512 << 10;
 
-    default void visitChunk(Document owner, byte[] bytes)
-        throws IOException, InterruptedException {}
+  /** Skipped versions count too, because a restore discards a client that sends nothing. */
+  private static final int MAX_BATCH_COUNT = 256;
 
-    default void endState(Document state, boolean hasChunks)
-        throws IOException, InterruptedException {}
+  private final StoredObjects objects;
+  private final Manifest.StoredObject table;
+  private final Set<RuleId> orderIds;
+  private final Predicate<byte[]> isSelectedId;
+  private final FrameSink sink;
+  private final List<Document> batch = new ArrayList<>();
+  private long batchBytes;
+  private int visitedCount;
+
+  /** {@code orderIds} are the orders with a receipt, which alone remain in the covers. */
+  public ShardReader(
+      StoredObjects objects,
+      Manifest.StoredObject table,
+      Set<RuleId> orderIds,
+      Predicate<byte[]> isSelectedId,
+      FrameSink sink) {
+    this.objects = objects;
+    this.table = table;
+    this.orderIds = orderIds;
+    this.isSelectedId = isSelectedId;
+    this.sink = sink;
   }
 
-  private ShardReader() {}
+  /** Reads the covers and the hidden documents. */
+  public void readRegistry() throws IOException, InterruptedException {
+    for (Document entry : objects.readTable(table).registry()) {
+      addState(entry.retainOrderIds(orderIds));
+    }
+    flushBatch();
+  }
 
-  /** Visits the states of one backup, or of all if {@code backupNumber} is null. */
-  public static void readStates(
-      Repository repository, int shardIndex, @Nullable Integer backupNumber, Visitor visitor)
+  /** Reads the documents of one backup, or of all if {@code backupNumber} is null. */
+  public void readDocuments(@Nullable Integer backupNumber)
+      throws IOException, InterruptedException {
+    readVersions(version -> backupNumber == null || version.isInBackup(backupNumber), true);
+  }
+
+  /**
+   * Reads the states of the backup {@code laterNumber} that the backup {@code earlierNumber} lacks,
+   * without chunks.
+   */
+  public void readLaterStates(int earlierNumber, int laterNumber)
       throws IOException, InterruptedException {
     readVersions(
-        repository,
-        shardIndex,
-        version -> backupNumber == null || version.isInBackup(backupNumber),
-        visitor);
+        version -> version.isInBackup(laterNumber) && !version.isInBackup(earlierNumber), false);
   }
 
-  /** Visits the states of the latest backup that the backup {@code earlierNumber} lacks. */
-  public static void readLaterStates(
-      Repository repository, int shardIndex, int earlierNumber, Visitor visitor)
+  private void readVersions(Predicate<KeyTable.Version> isSelected, boolean readsChunks)
       throws IOException, InterruptedException {
-    int latestNumber = repository.getManifest().backups().getLast().number();
-    readVersions(
-        repository,
-        shardIndex,
-        version -> version.isInBackup(latestNumber) && !version.isInBackup(earlierNumber),
-        visitor);
-  }
-
-  private static void readVersions(
-      Repository repository, int shardIndex, Predicate<Version> isSelected, Visitor visitor)
-      throws IOException, InterruptedException {
-    try (Packs packs = new Packs(repository.store)) {
-      for (Version version : repository.readTable(shardIndex).versions()) {
+    try (Packs packs = new Packs(objects.store())) {
+      for (KeyTable.Version version : objects.readTable(table).versions()) {
         if (!isSelected.test(version)) {
           continue;
         }
-        Document state = packs.readState(version);
-        List<Extent> chunks = version.extents().subList(1, version.extents().size());
-        if (visitor.beginState(state, !chunks.isEmpty())) {
-          for (Extent chunk : chunks) {
-            visitor.visitChunk(state, packs.readBlock(version.key(), chunk));
+        Document state = packs.readState(version).retainOrderIds(orderIds);
+        if (!isSelectedId.test(state.id())) {
+          countVersion();
+        } else if (readsChunks && version.extents().size() > 1) {
+          sink.acceptFrame(new TransferFrame.OwnerStart(state));
+          for (KeyTable.Extent chunk : version.extents().subList(1, version.extents().size())) {
+            sink.acceptFrame(
+                new TransferFrame.Chunk(state.key(), packs.readBlock(version.key(), chunk)));
           }
-          visitor.endState(state, !chunks.isEmpty());
+          sink.acceptFrame(new TransferFrame.OwnerEnd(state));
+        } else {
+          addState(state);
         }
       }
     }
+    flushBatch();
+  }
+
+  private void addState(Document state) throws IOException, InterruptedException {
+    batch.add(state);
+    batchBytes += DocumentSizes.estimateEncodedBytes(state);
+    countVersion();
+  }
+
+  private void countVersion() throws IOException, InterruptedException {
+    if (++visitedCount >= MAX_BATCH_COUNT || batchBytes >= MAX_BATCH_BYTES) {
+      flushBatch();
+    }
+  }
+
+  private void flushBatch() throws IOException, InterruptedException {
+    sink.acceptFrame(new TransferFrame.States(List.copyOf(batch)));
+    batch.clear();
+    batchBytes = 0;
+    visitedCount = 0;
   }
 }

@@ -37,6 +37,7 @@ public final class ShardUpdate implements AutoCloseable {
    * @param finishPurge maps a state and what a purge leaves of it to the state to store
    */
   public record Plan(
+      int backupNumber,
       boolean isFull,
       boolean testsAllVersions,
       int oldestBackupNumber,
@@ -45,7 +46,7 @@ public final class ShardUpdate implements AutoCloseable {
 
   public record Result(Manifest.Shard shard, Set<String> packNames, long documentCount) {}
 
-  private final Repository repository;
+  private final StoredObjects objects;
   private final Manifest.@Nullable StoredObject previousTable;
   private final int backupNumber;
   private final Plan plan;
@@ -55,12 +56,12 @@ public final class ShardUpdate implements AutoCloseable {
   private final Map<DocumentKey, Document> changedEntries = new LinkedHashMap<>();
 
   public ShardUpdate(
-      Repository repository, Manifest.@Nullable StoredObject previousTable, Plan plan) {
-    this.repository = repository;
+      StoredObjects objects, Manifest.@Nullable StoredObject previousTable, Plan plan) {
+    this.objects = objects;
     this.previousTable = previousTable;
     this.plan = plan;
-    backupNumber = repository.getManifest().computeNextBackupNumber();
-    packs = new Packs(repository.store);
+    backupNumber = plan.backupNumber;
+    packs = new Packs(objects.store());
   }
 
   /** A key may get several states, in any order. A restore merges them. */
@@ -90,7 +91,7 @@ public final class ShardUpdate implements AutoCloseable {
     KeyTable previous =
         previousTable == null
             ? new KeyTable(List.of(), List.of())
-            : repository.readTable(previousTable);
+            : objects.readTable(previousTable);
     Map<DocumentKey, Document> registry = new LinkedHashMap<>();
     Set<DocumentKey> purgedKeys = mergeRegistry(previous.registry(), registry);
     List<Version> candidates = listCandidates(previous);
@@ -128,7 +129,7 @@ public final class ShardUpdate implements AutoCloseable {
     KeyTable table = new KeyTable(versions, List.copyOf(registry.values()));
     return new Result(
         new Manifest.Shard(
-            repository.writeObject(table.encodeTable()), position.issuer(), position.sequences()),
+            objects.writeObject(table.encodeTable()), position.issuer(), position.sequences()),
         table.collectPackNames(),
         versions.stream().filter(Version::isCurrent).map(Version::documentKey).distinct().count());
   }

@@ -18,7 +18,11 @@ public final class TableSplitter {
    * version of the remaining backups, because only the id selects a child.
    */
   public static List<Manifest.StoredObject> splitTable(
-      Repository repository, int shardIndex, ShardSplit split, ShardUpdate.Plan plan)
+      Repository repository,
+      int shardIndex,
+      ShardSplit split,
+      int oldestBackupNumber,
+      PurgeReport report)
       throws IOException {
     int childCount = split.newShardCount() / split.shardCount();
     List<KeyTable> children = new ArrayList<>();
@@ -35,7 +39,7 @@ public final class TableSplitter {
     int nextBackupNumber = repository.getManifest().computeNextBackupNumber();
     try (Packs packs = new Packs(repository.store)) {
       for (Version version : table.versions()) {
-        if (Math.min(version.endBackup(), nextBackupNumber) <= plan.oldestBackupNumber()) {
+        if (Math.min(version.endBackup(), nextBackupNumber) <= oldestBackupNumber) {
           continue;
         }
         try {
@@ -52,9 +56,8 @@ public final class TableSplitter {
                       version.extents()));
         } catch (DamagedObjectException damage) {
           // The backup after a reshard is full, so it does not need the version.
-          if (!plan.report()
-              .resolveDamage(
-                  version.withEnd(Math.min(version.endBackup(), nextBackupNumber)), damage)) {
+          if (!report.resolveDamage(
+              version.withEnd(Math.min(version.endBackup(), nextBackupNumber)), damage)) {
             throw new IOException(
                 damage.getMessage()
                     + ", and the new shard count needs the ids of its versions; replace it from a copy, or add --drop-unresolved to destroy them",
@@ -65,7 +68,7 @@ public final class TableSplitter {
     }
     List<Manifest.StoredObject> objects = new ArrayList<>();
     for (KeyTable child : children) {
-      objects.add(repository.writeObject(child.encodeTable()));
+      objects.add(repository.getObjects().writeObject(child.encodeTable()));
     }
     return objects;
   }

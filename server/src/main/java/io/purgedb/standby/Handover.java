@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.backup.BackupContext;
 import io.purgedb.backup.ReplicationCheckpoints;
-import io.purgedb.backup.RuleBatch;
 import io.purgedb.backup.StateReader;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.erasure.ErasureService;
@@ -19,6 +18,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.StateScan;
+import io.purgedb.transfer.RuleBatch;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;

@@ -2,7 +2,6 @@ package io.purgedb.standby;
 
 import io.netty.buffer.ByteBuf;
 import io.purgedb.admin.AdminJson;
-import io.purgedb.backup.RuleBatch;
 import io.purgedb.erasure.LinkedOrders;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
@@ -13,6 +12,7 @@ import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
 import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.StateScan;
+import io.purgedb.transfer.RuleBatch;
 import io.purgedb.transport.Codec;
 import java.util.List;
 import java.util.Map;

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.admin.AdminJson;
 import io.purgedb.backup.BackupContext;
-import io.purgedb.backup.RuleBatch;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.Document;
 import io.purgedb.model.HandoverMerge;
@@ -21,6 +20,7 @@ import io.purgedb.rule.RuleSelector;
 import io.purgedb.rule.RuleSet;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.ShardPosition;
+import io.purgedb.transfer.RuleBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.backup.BackupContext;
-import io.purgedb.backup.RuleBatch;
 import io.purgedb.backup.StateReader;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
@@ -20,6 +19,7 @@ import io.purgedb.rule.RuleCodec;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.shard.StateScan;
+import io.purgedb.transfer.RuleBatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

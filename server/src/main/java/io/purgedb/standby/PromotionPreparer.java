@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.backup.BackupContext;
-import io.purgedb.backup.RuleBatch;
 import io.purgedb.backup.StateReader;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.ServerUuid;
@@ -14,6 +13,7 @@ import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.rule.Rule;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
+import io.purgedb.transfer.RuleBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,6 @@ package io.purgedb.standby;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.backup.ChangeStream;
-import io.purgedb.backup.RuleBatch;
 import io.purgedb.erasure.SavedOrder;
 import io.purgedb.model.Document;
 import io.purgedb.model.RuleId;
@@ -12,6 +11,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.shard.ShardPosition;
+import io.purgedb.transfer.RuleBatch;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -21,6 +21,8 @@ import io.purgedb.model.RuleId;
 import io.purgedb.model.Verdict;
 import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.StateScan;
+import io.purgedb.transfer.ApiException;
+import io.purgedb.transfer.BlockingOperation;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -78,7 +80,7 @@ final class FileCommandsTest {
     try (BackupFile.Reader reader = new BackupFile.Reader(options.path, List.of())) {
       reader.readHeader();
       for (BackupFile.Frame frame = reader.readFrame(); frame != null; frame = reader.readFrame()) {
-        states.addAll(frame.decodeStates());
+        states.addAll(frame.decodeFrame().listStates());
       }
     }
     assertThat(states.stream().filter(RegistryRecords::isReceipt).map(RegistryRecords::getOrderId))
@@ -251,7 +253,7 @@ final class FileCommandsTest {
   @Test
   void retryTimeoutStartsAtTheFirstFailure() {
     AtomicLong attemptCount = new AtomicLong();
-    Retries.Operation<Void> operation =
+    BlockingOperation<Void> operation =
         () -> {
           throw new IOException("attempt " + attemptCount.incrementAndGet());
         };

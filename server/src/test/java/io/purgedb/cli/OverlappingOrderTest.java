@@ -2,11 +2,8 @@ package io.purgedb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.backup.RuleBatch;
-import io.purgedb.cli.BackupFile.Frame;
 import io.purgedb.erasure.ErasureService;
 import io.purgedb.erasure.Receipt;
-import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.RegistryRecords;
@@ -14,6 +11,7 @@ import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.repository.Repository;
 import io.purgedb.rule.Rule;
+import io.purgedb.transfer.TransferFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,9 +43,9 @@ final class OverlappingOrderTest extends RepositoryTestBase {
           }
         };
 
-    List<Frame> frames = isRepository ? writeRepository() : writeFile();
+    List<TransferFrame> frames = isRepository ? writeRepository() : writeFile();
 
-    List<Document> states = frames.stream().flatMap(each -> each.decodeStates().stream()).toList();
+    List<Document> states = frames.stream().flatMap(each -> each.listStates().stream()).toList();
     Map<?, Document> restored = mergeStates(states, states);
     assertThat(restored.values())
         .filteredOn(RegistryRecords::isReceipt)
@@ -58,8 +56,8 @@ final class OverlappingOrderTest extends RepositoryTestBase {
         .hasSize(2)
         .allMatch(state -> state.leaves().isEmpty());
     assertThat(frames)
-        .filteredOn(frame -> frame.type() == BackupFile.FrameType.RULES)
-        .flatMap(frame -> BackupProtocol.decodeBody(RuleBatch.CODEC, frame.payload()).rules())
+        .filteredOn(frame -> frame instanceof TransferFrame.Rules)
+        .flatMap(frame -> ((TransferFrame.Rules) frame).batch().rules())
         .map(Rule::id)
         .containsOnly(ORDER_ID);
   }
@@ -79,16 +77,16 @@ final class OverlappingOrderTest extends RepositoryTestBase {
           }
         };
 
-    List<Frame> frames = isRepository ? writeRepository() : writeFile();
+    List<TransferFrame> frames = isRepository ? writeRepository() : writeFile();
 
-    List<Document> states = frames.stream().flatMap(each -> each.decodeStates().stream()).toList();
+    List<Document> states = frames.stream().flatMap(each -> each.listStates().stream()).toList();
     assertThat(mergeStates(states, states).values())
         .filteredOn(RegistryRecords::isReceipt)
         .map(state -> ErasureService.parseReceipt(state).releasedAt())
         .containsExactly("1970-01-01T00:00:00Z");
     assertThat(frames)
-        .filteredOn(frame -> frame.type() == BackupFile.FrameType.RULES)
-        .flatMap(frame -> BackupProtocol.decodeBody(RuleBatch.CODEC, frame.payload()).rules())
+        .filteredOn(frame -> frame instanceof TransferFrame.Rules)
+        .flatMap(frame -> ((TransferFrame.Rules) frame).batch().rules())
         .anyMatch(RestoreSource::needsLeafMarkers);
   }
 
@@ -108,23 +106,23 @@ final class OverlappingOrderTest extends RepositoryTestBase {
           }
         };
 
-    List<Frame> frames = isRepository ? writeRepository() : writeFile();
+    List<TransferFrame> frames = isRepository ? writeRepository() : writeFile();
 
     ReleaseRequestFilter filter = new ReleaseRequestFilter();
     List<Document> states =
-        frames.stream().flatMap(each -> filter.filterStates(each.decodeStates()).stream()).toList();
+        frames.stream().flatMap(each -> filter.filterStates(each.listStates()).stream()).toList();
     assertThat(mergeStates(states, states).values())
         .map(Document::id)
         .contains(MockBackupNode.createReleaseId(ORDER_ID));
   }
 
-  private List<Frame> writeFile() throws Exception {
+  private List<TransferFrame> writeFile() throws Exception {
     BackupCommand command = new BackupCommand();
     command.connection = node.createConnection();
     command.options.database = node.name;
     command.options.path = directory.resolve("backup");
     assertThat(command.call()).isZero();
-    List<Frame> frames = new ArrayList<>();
+    List<TransferFrame> frames = new ArrayList<>();
     try (BackupFile.Reader reader = new BackupFile.Reader(command.options.path, List.of())) {
       reader.readHeader();
       reader.readFrames(frames::add);
@@ -132,13 +130,13 @@ final class OverlappingOrderTest extends RepositoryTestBase {
     return frames;
   }
 
-  private List<Frame> writeRepository() throws Exception {
+  private List<TransferFrame> writeRepository() throws Exception {
     assertThat(runBackup()).isZero();
-    List<Frame> frames = new ArrayList<>();
+    List<TransferFrame> frames = new ArrayList<>();
     try (Repository repository = openRepository()) {
       RepositoryFrames source = new RepositoryFrames(repository);
       source.readRegistry(frames::add);
-      source.readDocuments(0, 1, _ -> true, frames::add);
+      source.openShard(0, _ -> true, frames::add).readDocuments(1);
     }
     return frames;
   }

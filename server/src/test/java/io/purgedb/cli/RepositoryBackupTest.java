@@ -12,6 +12,7 @@ import io.purgedb.model.Revision;
 import io.purgedb.model.RuleId;
 import io.purgedb.repository.Manifest;
 import io.purgedb.repository.Repository;
+import io.purgedb.transfer.ApiException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

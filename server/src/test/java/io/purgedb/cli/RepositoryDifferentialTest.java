@@ -8,6 +8,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
 import io.purgedb.repository.Manifest;
+import io.purgedb.transfer.ApiException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -114,7 +115,7 @@ final class RepositoryDifferentialTest extends RepositoryTestBase {
     List<Document> states = new ArrayList<>();
     try (BackupFile.Reader reader = new BackupFile.Reader(command.options.path, List.of())) {
       reader.readHeader();
-      reader.readFrames(frame -> states.addAll(frame.decodeStates()));
+      reader.readFrames(frame -> states.addAll(frame.listStates()));
     }
     return states;
   }

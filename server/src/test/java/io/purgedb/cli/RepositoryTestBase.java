@@ -72,7 +72,8 @@ abstract class RepositoryTestBase {
     List<Document> states = new ArrayList<>();
     try (Repository repository = openRepository()) {
       new RepositoryFrames(repository)
-          .readDocuments(0, number, _ -> true, frame -> states.addAll(frame.decodeStates()));
+          .openShard(0, _ -> true, frame -> states.addAll(frame.listStates()))
+          .readDocuments(number);
     }
     return states;
   }
@@ -80,7 +81,7 @@ abstract class RepositoryTestBase {
   Map<DocumentKey, Document> restoreBackup(int number) throws Exception {
     List<Document> registry = new ArrayList<>();
     try (Repository repository = openRepository()) {
-      new RepositoryFrames(repository).readRegistry(frame -> registry.addAll(frame.decodeStates()));
+      new RepositoryFrames(repository).readRegistry(frame -> registry.addAll(frame.listStates()));
     }
     return mergeStates(registry, readVersions(number));
   }

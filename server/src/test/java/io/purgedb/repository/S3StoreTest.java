@@ -41,6 +41,7 @@ final class S3StoreTest {
         new S3Store(
             "http://127.0.0.1:" + server.getAddress().getPort() + "/bucket",
             StaticCredentialsProvider.create(AwsBasicCredentials.create("key", "secret")),
+            "us-east-1",
             Duration.ofSeconds(1))) {
       store.writeObject("pack-0", new byte[OBJECT_BYTES]);
     } finally {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.repository.Manifest;
 import io.purgedb.repository.ObjectStore;
 import io.purgedb.repository.Repository;
 import io.purgedb.repository.ShardReader;
@@ -11,17 +13,22 @@ import io.purgedb.system.harness.Launcher;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.Reply;
 import io.purgedb.system.harness.TestDocument;
+import io.purgedb.transfer.FrameSink;
+import io.purgedb.transfer.TransferFrame;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The commands of a backup repository against a running cluster. */
@@ -29,15 +36,19 @@ import tools.jackson.databind.JsonNode;
 class RepositoryTest extends BackupTestBase {
   private String location;
   private Path keyDirectory;
+  private boolean runsOnNodes;
 
   @BeforeEach
   void selectLocations() {
     location = directory.resolve(name + "-repository").toString();
     keyDirectory = directory.resolve(name + "-keys");
+    runsOnNodes = false;
   }
 
-  @Test
-  void erasedPatientLeavesEveryBackupAndEveryCopyOfTheRepository() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasedPatientLeavesEveryBackupAndEveryCopyOfTheRepository(boolean onNodes) throws Exception {
+    runsOnNodes = onNodes;
     database.createDocuments(node, "d", 20);
     putDocument("erased", Map.of("patient", "p1", "text", "PURGED-BODY"));
     putDocument("reassigned", Map.of("patient", "p1", "text", "PURGED-REVISION"));
@@ -131,9 +142,10 @@ class RepositoryTest extends BackupTestBase {
     waitForReceipt(submitOrder(Map.of("patient", "p1")), "erased");
 
     // Only the cluster has the new shard count.
-    runCommand(0, "restore", "--replace");
+    runCommand(0, "restore", "--replace", "--node-url=" + cluster.getNode(1).getUrl());
     assertReshardedDatabase(expectedTree);
 
+    runsOnNodes = true;
     assertThat(decryptRepository()).contains("PURGED-REVISION", "PURGED-LEAF");
     String output = runCommand(0, "backup", name);
     assertThat(output).contains("keys of 12 purged versions");
@@ -168,8 +180,10 @@ class RepositoryTest extends BackupTestBase {
     }
   }
 
-  @Test
-  void failuresLeaveEarlierBackupsRestorable() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failuresLeaveEarlierBackupsRestorable(boolean onNodes) throws Exception {
+    runsOnNodes = onNodes;
     List<TestDocument> documents = database.createDocuments(node, "d", 20);
     String secondKeys = "--key-directory=" + keyDirectory + "-second";
     runCommand(0, "init", secondKeys);
@@ -223,7 +237,7 @@ class RepositoryTest extends BackupTestBase {
       runCommand(0, "init");
       runCommand(0, "backup", name);
       database.purgeAllRevisions(node, documents.subList(0, 5));
-      String output = runCommand(0, "backup", name);
+      String output = runCommand(0, "backup", name, "--on-nodes");
       assertThat(output).contains("keys of 5 purged versions").doesNotContain("unused objects");
       sendRequest("DELETE", "?erase_registry=true", null, 200);
 
@@ -252,7 +266,7 @@ class RepositoryTest extends BackupTestBase {
     assertThat(runCommand(1, "restore", "--partition=nort", confirmation))
         .contains("no document in the partition nort");
     node.sendUntilDefinite("GET", path, null).expectStatus(404);
-    runCommand(0, "restore", "--partition=north", confirmation);
+    runCommand(0, "restore", "--partition=north", confirmation, "--on-nodes");
 
     node.sendUntilDefinite("GET", path + "/north:a", null).expectStatus(200);
     node.sendUntilDefinite("GET", path + "/south:a", null).expectStatus(404);
@@ -293,6 +307,7 @@ class RepositoryTest extends BackupTestBase {
     command.addAll(List.of("--repository=" + location, "--key-directory=" + keyDirectory));
     if (arguments[0].matches("backup|restore")) {
       command.add("--url=" + node.getUrl());
+      command.addAll(runsOnNodes ? List.of("--on-nodes") : List.of());
     }
     Path outputFile = Files.createTempFile(directory, "repository", ".log");
     int exitCode = Launcher.startCommand(outputFile, command).waitFor();
@@ -304,29 +319,23 @@ class RepositoryTest extends BackupTestBase {
   /** Returns the ids, the bodies and the start of each chunk that the existing keys decrypt. */
   private String decryptRepository() throws Exception {
     StringBuilder text = new StringBuilder();
-    ShardReader.Visitor visitor =
-        new ShardReader.Visitor() {
-          @Override
-          public boolean beginState(Document state, boolean hasChunks) {
+    FrameSink sink =
+        frame -> {
+          for (Document state : frame.listStates()) {
             text.append(new String(state.id(), UTF_8));
             state.leaves().forEach(leaf -> text.append(new String(leaf.content().body(), UTF_8)));
-            return true;
           }
-
-          @Override
-          public void visitChunk(Document owner, byte[] bytes) {
+          if (frame instanceof TransferFrame.Chunk(DocumentKey _, byte[] bytes)) {
             text.append(new String(bytes, 0, Math.min(bytes.length, 100), UTF_8));
           }
         };
     try (ObjectStore store = ObjectStore.open(location);
         Repository repository = Repository.open(store, List.of(keyDirectory))) {
-      for (int shardIndex = 0;
-          shardIndex < repository.getManifest().shards().size();
-          shardIndex++) {
-        ShardReader.readStates(repository, shardIndex, null, visitor);
-        for (Document entry : repository.readTable(shardIndex).registry()) {
-          visitor.beginState(entry, false);
-        }
+      for (Manifest.Shard shard : repository.getManifest().shards()) {
+        ShardReader reader =
+            new ShardReader(repository.getObjects(), shard.table(), Set.of(), _ -> true, sink);
+        reader.readDocuments(null);
+        reader.readRegistry();
       }
     }
     return text.toString();

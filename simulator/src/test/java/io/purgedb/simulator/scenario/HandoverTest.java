@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.purgedb.backup.RuleBatch;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.LinkRules;
@@ -48,6 +47,7 @@ import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.testing.KnownBugs;
+import io.purgedb.transfer.RuleBatch;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

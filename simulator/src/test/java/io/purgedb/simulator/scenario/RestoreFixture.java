@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.backup.BackupService;
 import io.purgedb.backup.RestoreService;
-import io.purgedb.backup.RuleBatch;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.LegalHoldRules;
@@ -20,6 +19,7 @@ import io.purgedb.node.Worker;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.transfer.RuleBatch;
 import io.purgedb.users.UserDeletions;
 import java.time.Duration;
 import java.util.ArrayList;

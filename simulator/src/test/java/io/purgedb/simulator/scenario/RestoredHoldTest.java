@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.purgedb.backup.RuleBatch;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DatabaseProperty;
 import io.purgedb.cluster.FeatureLevelCommands;
@@ -23,6 +22,7 @@ import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.StateScan;
+import io.purgedb.transfer.RuleBatch;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

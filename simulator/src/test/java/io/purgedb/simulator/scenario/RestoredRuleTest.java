@@ -3,7 +3,6 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.backup.RuleBatch;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.coordinator.rule.RuleCoordinator;
@@ -22,6 +21,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.selector.Selector;
+import io.purgedb.transfer.RuleBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,6 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.backup.RuleBatch;
 import io.purgedb.backup.ScannedRules;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
@@ -18,6 +17,7 @@ import io.purgedb.model.RegistryRecords;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
 import io.purgedb.selector.Selector;
+import io.purgedb.transfer.RuleBatch;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;

@@ -1,12 +1,8 @@
-package io.purgedb.cli;
+package io.purgedb.transfer;
 
-import static io.purgedb.http.backup.BackupProtocol.encodeBody;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.cli.BackupFile.Frame;
-import io.purgedb.cli.BackupFile.FrameType;
-import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -29,42 +25,34 @@ final class LaterOrderFilterTest {
 
   @Test
   void interruptedFramesOfAMatchOmitNoLaterStateOfItsDocument() throws Exception {
-    List<Frame> interrupted = createFrames("p1").subList(0, 2);
-    List<Frame> corrected = createFrames("p2");
-    List<Frame> frames = Stream.of(interrupted, corrected).flatMap(List::stream).toList();
+    List<TransferFrame> interrupted = createFrames("p1").subList(0, 2);
+    List<TransferFrame> corrected = createFrames("p2");
+    List<TransferFrame> frames = Stream.of(interrupted, corrected).flatMap(List::stream).toList();
     Rule rule =
         new Rule(
             new RuleId(1, 1),
             RulePhase.ENFORCED,
             new RuleSelector.Plain("{\"patient\":\"p1\"}".getBytes(UTF_8)));
-    List<Frame> accepted = new ArrayList<>();
+    List<TransferFrame> accepted = new ArrayList<>();
 
-    new LaterOrderFilter(new RuleSet(HASH_KEY, List.of(rule)))
-        .filterPart(
-            new BackupUploader.Part(
-                1,
-                consumer -> {
-                  for (Frame frame : frames) {
-                    consumer.acceptFrame(frame);
-                  }
-                }))
-        .frames()
-        .readFrames(accepted::add);
+    LaterOrderFilter filter =
+        new LaterOrderFilter(new RuleSet(HASH_KEY, List.of(rule)), accepted::add);
+    for (TransferFrame frame : frames) {
+      filter.acceptFrame(frame);
+    }
 
     assertThat(accepted).isEqualTo(corrected);
   }
 
-  private static List<Frame> createFrames(String patient) {
+  private static List<TransferFrame> createFrames(String patient) {
     byte[] body = "{\"patient\":\"%s\"}".formatted(patient).getBytes(UTF_8);
     Document state =
         new Mutation.AddLeaf(
                 ID, List.of(new Revision(1, 1, 1)), 0, new Content(false, body, new byte[0]), 10)
             .applyTo(Document.createAbsent(KEY));
-    byte[] owner = encodeBody(BackupProtocol.DOCUMENT, state);
     return List.of(
-        new Frame(FrameType.OWNER_START, owner),
-        new Frame(
-            FrameType.CHUNK, encodeBody(BackupProtocol.CHUNK, new BackupProtocol.Chunk(KEY, body))),
-        new Frame(FrameType.OWNER_END, owner));
+        new TransferFrame.OwnerStart(state),
+        new TransferFrame.Chunk(KEY, body),
+        new TransferFrame.OwnerEnd(state));
   }
 }

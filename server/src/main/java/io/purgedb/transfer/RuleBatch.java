@@ -1,4 +1,4 @@
-package io.purgedb.backup;
+package io.purgedb.transfer;
 
 import io.purgedb.model.Document;
 import io.purgedb.model.Encoding;
@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Rules of one shard on their way to another database. There {@link RuleGaps} copies each selector
+ * Rules of one shard on their way to another database. There {@code RuleGaps} copies each selector
  * to the other shards of its rule.
  */
 public record RuleBatch(int shardIndex, List<Rule> rules) {
@@ -53,7 +53,7 @@ public record RuleBatch(int shardIndex, List<Rule> rules) {
   }
 
   /** An undecided order scans again in the other database, and a cancelled one has no effect. */
-  static boolean isTransferable(Rule rule) {
+  public static boolean isTransferable(Rule rule) {
     return rule.phase() == RulePhase.ENFORCED || rule.phase() == RulePhase.RELEASED;
   }
 
@@ -61,7 +61,7 @@ public record RuleBatch(int shardIndex, List<Rule> rules) {
    * Such a shard may have admitted matches without an exemption, so it must never get the selector
    * from another one.
    */
-  static boolean isReleasedWithoutSelector(Rule rule) {
+  public static boolean isReleasedWithoutSelector(Rule rule) {
     return rule.phase() == RulePhase.RELEASED && rule.selector() instanceof RuleSelector.None;
   }
 
@@ -69,7 +69,7 @@ public record RuleBatch(int shardIndex, List<Rule> rules) {
    * A shard that lacks such a rule may have admitted matches after the release, without an
    * exemption, because release 0.5.0 could lose the rule after a split.
    */
-  static boolean isReleasedInPartition(Rule rule) {
+  public static boolean isReleasedInPartition(Rule rule) {
     return rule.phase() == RulePhase.RELEASED
         && rule.hasPartition()
         && rule.selector() instanceof RuleSelector.Hashed;
@@ -133,7 +133,7 @@ public record RuleBatch(int shardIndex, List<Rule> rules) {
   }
 
   /** Returns the batch in the form of feature level 6. */
-  RuleBatch withoutHeldLeaves() {
+  public RuleBatch withoutHeldLeaves() {
     return new RuleBatch(
         shardIndex,
         rules.stream()

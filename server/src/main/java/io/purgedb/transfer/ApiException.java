@@ -1,26 +1,26 @@
-package io.purgedb.cli;
+package io.purgedb.transfer;
 
 import java.io.IOException;
 
 /** A node answered with an error status. The message holds the node's error and reason. */
-final class ApiException extends IOException {
+public final class ApiException extends IOException {
   private static final long serialVersionUID = 1L;
 
   private final int status;
   private final String error;
 
-  ApiException(int status, String error, String message) {
+  public ApiException(int status, String error, String message) {
     super(message);
     this.status = status;
     this.error = error;
   }
 
   /** Returns the member {@code error} of the response, or an empty string. */
-  String getError() {
+  public String getError() {
     return error;
   }
 
-  int getStatus() {
+  public int getStatus() {
     return status;
   }
 }
