@@ -41,7 +41,7 @@ final class RestoreFixture {
 
   private final SuppressionFixture requests;
   private final SimulatedCluster cluster;
-  private final IdentityHashMap<QueryService, BackupService> services = new IdentityHashMap<>();
+  final IdentityHashMap<QueryService, BackupService> services = new IdentityHashMap<>();
 
   RestoreFixture(SuppressionFixture requests) {
     this.requests = requests;

@@ -80,6 +80,7 @@ final class StandbyFixture {
 
   final Scheduler scheduler;
   final SplittableRandom random;
+  private final int shardCount;
   final Region east;
   final Region west;
   double lossRate;
@@ -97,6 +98,11 @@ final class StandbyFixture {
   private Region replacement;
 
   StandbyFixture(long seed) {
+    this(seed, 3);
+  }
+
+  StandbyFixture(long seed, int shardCount) {
+    this.shardCount = shardCount;
 
     scheduler = new Scheduler(seed);
     random = scheduler.createRandom();
@@ -263,7 +269,7 @@ final class StandbyFixture {
               new ClusterConfig(
                   3,
                   1,
-                  3,
+                  shardCount,
                   4,
                   WriteRouting.LOCAL_COPY,
                   ClusterConfig.createSingleShard(random).worker()),
@@ -272,6 +278,16 @@ final class StandbyFixture {
         node.setStartListener(() -> startServices(node));
         startServices(node);
       }
+    }
+
+    /** Returns a fixture that uses the services of the running nodes, which must not restart. */
+    SuppressionFixture createRequests() {
+      SuppressionFixture requests = new SuppressionFixture(cluster);
+      for (Services services : servicesByNodeId.values()) {
+        requests.erasureServices.put(services.node.getQueries(), services.erasures);
+        requests.restores.services.put(services.node.getQueries(), services.backups);
+      }
+      return requests;
     }
 
     Region getPeer() {

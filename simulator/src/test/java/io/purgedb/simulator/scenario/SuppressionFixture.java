@@ -47,8 +47,7 @@ final class SuppressionFixture {
 
   final OrderSteps steps = new OrderSteps();
   private final ErasedContentDoesNotReturn checker = new ErasedContentDoesNotReturn();
-  private final IdentityHashMap<QueryService, ErasureService> erasureServices =
-      new IdentityHashMap<>();
+  final IdentityHashMap<QueryService, ErasureService> erasureServices = new IdentityHashMap<>();
 
   private final Map<String, ErasedContentDoesNotReturn.Order> ordersById = new HashMap<>();
 
