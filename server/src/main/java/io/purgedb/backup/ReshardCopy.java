@@ -1,5 +1,7 @@
 package io.purgedb.backup;
 
+import io.purgedb.transfer.ChunkTransfer;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
@@ -121,36 +123,7 @@ final class ReshardCopy implements ChangeStream.Target, ReshardedOrders.CopyWrit
 
   @Override
   public CompletableFuture<?> storeStates(List<Document> states) {
-    List<Document> owners = new ArrayList<>();
-    List<Document> converted = new ArrayList<>();
-    for (Document state : states) {
-      if (Chunks.collectIds(state).isEmpty()) {
-        converted.addAll(split.convertState(state));
-      } else {
-        owners.add(state);
-      }
-    }
-    return storeConvertedStates(converted)
-        .thenCompose(_ -> Futures.runInSequence(owners, this::storeOwner));
-  }
-
-  private CompletableFuture<?> storeOwner(Document owner) {
-    Document converted = split.convertState(owner).getFirst();
-    Map<Long, Chunks.Hash> hashesByFormerId = new HashMap<>();
-    return Futures.runInSequence(
-            List.copyOf(Chunks.collectIds(owner)),
-            chunkId ->
-                context
-                    .readChunk(source, owner, chunkId)
-                    .thenCompose(
-                        bytes -> {
-                          hashesByFormerId.put(chunkId, Chunks.computeHash(converted.key(), bytes));
-                          return context.writer().storeChunk(staging, converted.key(), bytes);
-                        }))
-        .thenCompose(
-            _ ->
-                storeConvertedStates(
-                    List.of(ShardSplit.replaceChunkHashes(converted, hashesByFormerId))));
+    return new ChunkTransfer((owner, chunkId) -> context.readChunk(source, owner, chunkId), new SplitTarget()).copyStates(states);
   }
 
   private CompletableFuture<?> storeConvertedStates(List<Document> states) {
@@ -194,5 +167,27 @@ final class ReshardCopy implements ChangeStream.Target, ReshardedOrders.CopyWrit
   @Override
   public CompletableFuture<?> finishShard(int shardIndex, ShardPosition position) {
     return completedFuture(positions.set(shardIndex, position));
+  }
+
+  /** A chunk's hash depends on the key of its owner, which the split changes. */
+  private final class SplitTarget implements ChunkTransfer.Target {
+    @Override
+    public CompletableFuture<?> storeStates(List<Document> states) {
+      return storeConvertedStates(split.convertStates(states));
+    }
+
+    @Override
+    public CompletableFuture<ChunkTransfer.Upload> beginUpload(Document owner) {
+      Document converted = split.convertState(owner).getFirst();
+      Map<Long, Chunks.Hash> hashesByFormerId = new ConcurrentHashMap<>();
+      return completedFuture(
+          new ChunkTransfer.Upload(
+              List.copyOf(Chunks.collectIds(owner)),
+              (chunkId, bytes) -> {
+                hashesByFormerId.put(chunkId, Chunks.computeHash(converted.key(), bytes));
+                return context.writer().storeChunk(staging, converted.key(), bytes);
+              },
+              () -> storeConvertedStates(List.of(ShardSplit.replaceChunkHashes(converted, hashesByFormerId)))));
+    }
   }
 }
