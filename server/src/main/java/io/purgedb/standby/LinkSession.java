@@ -1,5 +1,6 @@
 package io.purgedb.standby;
 
+import io.purgedb.transfer.ChunkTransfer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -28,8 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that a database makes to its peer while its state is {@code database}. */
 record LinkSession(BackupContext context, PeerCluster peer, DatabaseInfo database) {
-  /** The documents of one page whose chunks are in flight. */
-  private static final int MAX_CONCURRENT_UPLOAD_COUNT = 4;
+  
 
   DatabaseState.Linked getLink() {
     return (DatabaseState.Linked) database.getState();
@@ -98,48 +98,31 @@ record LinkSession(BackupContext context, PeerCluster peer, DatabaseInfo databas
   }
 
   /**
-   * Passes {@code states} to {@code sender}. One with chunks goes by itself, directly after them,
-   * because the peer erases the chunks that no leaf uses.
-   *
-   * @param chunkFinder asks the peer which chunks of a state it needs
+ * Passes {@code states} to {@code sender}, each after its chunks.
+ *
+ * @param chunkFinder asks the peer which chunks of a state it needs
    */
   CompletableFuture<Void> sendWithChunks(
       List<Document> states,
       Function<Document, CompletableFuture<PeerProtocol.MissingChunks>> chunkFinder,
       Function<List<Document>, CompletableFuture<?>> sender) {
-    List<Document> owners = new ArrayList<>();
-    List<Document> others = new ArrayList<>();
-    states.forEach(state -> (Chunks.collectIds(state).isEmpty() ? others : owners).add(state));
-    return (others.isEmpty() ? completedFuture(null) : sender.apply(others))
-        .thenCompose(
-            _ ->
-                Futures.runInSequence(
-                    owners.stream()
-                        .gather(Gatherers.windowFixed(MAX_CONCURRENT_UPLOAD_COUNT))
-                        .toList(),
-                    group ->
-                        Futures.awaitAll(
-                            group.stream()
-                                .map(
-                                    owner ->
-                                        chunkFinder
-                                            .apply(owner)
-                                            .thenCompose(missing -> sendChunks(owner, missing))
-                                            .thenCompose(_ -> sender.apply(List.of(owner))))
-                                .toList())));
-  }
+    ChunkTransfer.Target target =
+        new ChunkTransfer.Target() {
+          @Override
+          public CompletableFuture<?> storeStates(List<Document> batch) {
+            return sender.apply(batch);
+          }
 
-  private CompletableFuture<Void> sendChunks(Document owner, PeerProtocol.MissingChunks missing) {
-    return Futures.runInSequence(
-        LongArrayList.wrap(missing.chunkIds()),
-        chunkId ->
-            context
-                .readChunk(database, owner, chunkId)
-                .thenCompose(
-                    bytes ->
-                        callPeer(
-                            PeerProtocol.STORE_CHUNK,
-                            new PeerProtocol.Chunk(owner.key(), missing.removalDigest(), bytes))));
+          @Override
+          public CompletableFuture<ChunkTransfer.Upload> beginUpload(Document owner) {
+            return chunkFinder.apply(owner).thenApply(missing ->
+                new ChunkTransfer.Upload(
+                    LongArrayList.wrap(missing.chunkIds()),
+                    (_, bytes) -> callPeer(PeerProtocol.STORE_CHUNK, new PeerProtocol.Chunk(owner.key(), missing.removalDigest(), bytes)),
+                    () -> sender.apply(List.of(owner))));
+          }
+        };
+    return new ChunkTransfer((owner, chunkId) -> context.readChunk(database, owner, chunkId), target).copyStates(states);
   }
 
   /** Returns the receipt of {@code orderId} in the form for the peer. */
