@@ -1,5 +1,6 @@
 package io.purgedb.backup;
 
+import io.purgedb.transfer.ChunkTransfer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
@@ -17,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  * Copies the documents under a legal hold from the frozen database {@code replaced} into {@code
  * staging}, whose backup may lack them. It is idempotent.
  */
-record HeldDocumentTransfer(BackupContext context, DatabaseInfo replaced, DatabaseInfo staging) {
+record HeldDocumentTransfer(BackupContext context, DatabaseInfo replaced, DatabaseInfo staging) implements ChunkTransfer.Target {
   /** Fails with status 409 unless {@code staging} then has exactly the held leaves. */
   CompletableFuture<?> copyDocuments() {
     return replaced.getHolds().isEmpty()
@@ -32,28 +33,23 @@ record HeldDocumentTransfer(BackupContext context, DatabaseInfo replaced, Databa
 
   private CompletableFuture<Boolean> copyPage(List<Document> states) {
     List<Document> held = states.stream().filter(replaced.getHolds()::coversDocument).toList();
-    CompletableFuture<Void> lastChunk = completedFuture(null);
-    for (Document owner : held) {
-      for (long chunkId : Chunks.collectIds(owner).toLongArray()) {
-        lastChunk =
-            lastChunk
-                .thenCompose(
-                    _ ->
-                        context
-                            .documents()
-                            .readChunk(
-                                replaced,
-                                owner.key(),
-                                chunkId,
-                                bytes -> Chunks.computeHash(owner.key(), bytes).id() == chunkId))
-                .thenCompose(bytes -> context.writer().storeChunk(staging, owner.key(), bytes));
-      }
-    }
-    return lastChunk
-        .thenCompose(_ -> Futures.collectAll(held.stream().map(this::createReplacement).toList()))
+    return new ChunkTransfer((owner, chunkId) -> context.readChunk(replaced, owner, chunkId), this).copyStates(held).thenApply(_ -> true);
+  }
+
+  @Override
+  public CompletableFuture<?> storeStates(List<Document> held) {
+    return Futures.collectAll(held.stream().map(this::createReplacement).toList())
         .thenCompose(replacements -> context.writer().storeStates(staging, replacements))
-        .thenCompose(_ -> Futures.awaitAll(held.stream().map(this::checkLeaves).toList()))
-        .thenApply(_ -> true);
+        .thenCompose(_ -> Futures.awaitAll(held.stream().map(this::checkLeaves).toList()));
+  }
+
+  @Override
+  public CompletableFuture<ChunkTransfer.Upload> beginUpload(Document owner) {
+    return completedFuture(
+        new ChunkTransfer.Upload(
+            List.copyOf(Chunks.collectIds(owner)),
+            (_, bytes) -> context.writer().storeChunk(staging, owner.key(), bytes),
+            () -> storeStates(List.of(owner))));
   }
 
   /** The backup may have a branch or a descendant that the held document lacks. */
