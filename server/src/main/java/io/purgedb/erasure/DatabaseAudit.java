@@ -1,5 +1,6 @@
 package io.purgedb.erasure;
 
+import io.purgedb.cluster.lifecycle.DatabaseState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.ConsumerMirrors;
@@ -136,8 +137,8 @@ final class DatabaseAudit {
 
   /** A standby stores nothing, because the receipts are those of its primary. */
   private CompletableFuture<?> storeUnconfirmedConsumers(AuditedOrder audited) {
-    if (audited.unconfirmedConsumers.isEmpty()
-        || !records.getCurrentDatabase().getState().isServing()) {
+    DatabaseState state = records.getCurrentDatabase().getState();
+if (audited.unconfirmedConsumers.isEmpty() || (state instanceof DatabaseState.Linked && !state.isServing())) {
       return completedFuture(null);
     }
     List<String> names = List.copyOf(audited.unconfirmedConsumers);

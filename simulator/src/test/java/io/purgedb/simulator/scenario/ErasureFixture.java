@@ -39,7 +39,7 @@ final class ErasureFixture {
   final SimulatedCluster cluster;
   final SimulatedNetwork network;
   final OrderSteps steps = new OrderSteps();
-  private final Map<Integer, ErasureService> services = new HashMap<>();
+  final Map<Integer, ErasureService> services = new HashMap<>();
 
   ErasureFixture(long seed, int shardCount) {
     this(seed, shardCount, 1);

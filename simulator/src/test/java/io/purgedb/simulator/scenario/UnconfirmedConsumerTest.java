@@ -1,5 +1,7 @@
 package io.purgedb.simulator.scenario;
 
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DeletionRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.ConsumerMirrors;
@@ -92,6 +94,23 @@ final class UnconfirmedConsumerTest {
 
     assertThat(clusters.west.waitForState(orderId, Receipt.State.ERASED).unconfirmedConsumers())
         .containsExactly(NAME);
+  }
+
+  @Test
+  void receiptInTheRegistryOfADeletedDatabaseNamesItsConsumer() {
+    fixture = new ErasureFixture(1, 2);
+    registerConsumer();
+    String orderId = submitOrder("a");
+    fixture.runForSeconds(20);
+    SuppressionFixture requests = new SuppressionFixture(fixture.cluster);
+    fixture.cluster.nodes.forEach(node -> requests.erasureServices.put(node.getQueries(), fixture.services.get(node.id)));
+    String name = requests.deleteDatabase().name();
+    fixture.runForSeconds(120);
+
+    DatabaseInfo retained = DeletionRules.findRetained(fixture.cluster.metadata.getCurrent(), name);
+    Receipt receipt = fixture.callErasures(0, service -> service.readReceipt(retained, orderId));
+    assertThat(receipt.state()).isEqualTo(Receipt.State.ERASED);
+    assertThat(receipt.unconfirmedConsumers()).containsExactly(NAME);
   }
 
   private String registerConsumer() {
