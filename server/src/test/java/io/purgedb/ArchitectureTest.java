@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,7 +43,8 @@ class ArchitectureTest {
           "backup",
           "transfer",
           "erasure",
-          "coordinator",
+"migration",
+"coordinator",
           "admin",
           "shard",
           "replication",
@@ -77,7 +79,9 @@ class ArchitectureTest {
     "io.purgedb.runtime"
   };
 
-  private static final Pattern NONDETERMINISTIC_METHOD =
+  private static final String OLD_FORMAT_READER = ".*\\.(Legacy\\w+|FenceHistory)(\\$.*)?";
+
+private static final Pattern NONDETERMINISTIC_METHOD =
       Pattern.compile(
           String.join(
               "|",
@@ -104,8 +108,39 @@ class ArchitectureTest {
           .dependOnClassesThat()
           .resideInAnyPackage("io.purgedb.cluster..", "io.purgedb.transport..");
 
+  /** Stored digests include some fields of formats 1 to 4, so {@code model} must interpret those. */
   @ArchTest
-  static final ArchRule PROTOCOL_CODE_USES_NO_FILES_SOCKETS_THREADS_OR_ENTROPY =
+  static final ArchRule READERS_OF_OLD_FORMATS_ARE_CONFINED =
+      noClasses()
+          .that()
+          .resideOutsideOfPackages("..migration..", "io.purgedb.model")
+          .should()
+          .haveNameMatching(OLD_FORMAT_READER);
+
+  @ArchTest
+  static final ArchRule ONLY_MIGRATIONS_USE_THE_OLD_FIELDS_OF_THE_MODEL =
+      noClasses()
+          .that()
+          .resideOutsideOfPackages("..migration..", "io.purgedb.model")
+          .should()
+          .dependOnClassesThat(resideInAnyPackage("io.purgedb.model").and(nameMatching(OLD_FORMAT_READER)));
+
+  /** Each of these decodes stored bytes, or carries old records into another database. */
+  @ArchTest
+  static final ArchRule MIGRATIONS_HAVE_ONLY_THE_KNOWN_CALLERS =
+      noClasses()
+          .that()
+          .resideOutsideOfPackage("..migration..")
+          .and()
+          .haveNameNotMatching(
+              ".*\\.(MetadataCodec|MetadataRules|MetadataStateMachine|RestoreRules|ServerUuid|LocalCopies"
+                  + "|OrderRecords|EditPipeline|BackupProtocol|BackupContext|BackupService|DeletionJob"
+                  + "|RegistryTransfer|ReshardCopy|RestoreJob|RestoreService)(\\$.*)?")
+          .should()
+          .dependOnClassesThat()
+          .resideInAPackage("io.purgedb..migration..");
+
+  @ArchTest static final ArchRule PROTOCOL_CODE_USES_NO_FILES_SOCKETS_THREADS_OR_ENTROPY =
       noClasses()
           .that()
           .resideInAnyPackage(PROTOCOL_PACKAGES)

@@ -1,5 +1,6 @@
 package io.purgedb.backup;
 
+import io.purgedb.migration.LegacyPurges;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
@@ -50,7 +51,7 @@ final class RegistryTransfer {
             (_, states) ->
                 writer
                     .storeStates(
-                        target, states.stream().map(LegacyCollisions::recordCreation).toList())
+                        target, LegacyPurges.recordCreations(states))
                     .thenApply(_ -> true))
         .thenCompose(_ -> copyRules(sources, target))
         .thenApply(rules -> new RuleSet(target.hashKey(), rules.listRules()));

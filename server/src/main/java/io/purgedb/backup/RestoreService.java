@@ -1,5 +1,6 @@
 package io.purgedb.backup;
 
+import io.purgedb.migration.LegacyPurges;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -333,20 +334,8 @@ public final class RestoreService {
                     .toList());
   }
 
-  /** Returns the state to upload; see {@link LegacyCollisions}. */
   private CompletableFuture<Document> separateLegacyPurge(DatabaseInfo staging, Document backup) {
-    if (!LegacyCollisions.isRecreated(backup)) {
-      return completedFuture(backup);
-    }
-    return writer
-        .readState(staging, backup.key())
-        .thenCompose(
-            stored -> {
-              Document entry = LegacyCollisions.separatePurge(stored, backup);
-              return writer
-                  .storeStates(staging, entry.equals(stored) ? List.of() : List.of(entry))
-                  .thenApply(_ -> LegacyCollisions.separateCreation(entry, backup));
-            });
+    return LegacyPurges.separatePurge(backup, key -> writer.readState(staging, key), entries -> writer.storeStates(staging, entries));
   }
 
   private static void checkDocument(Document document) {
