@@ -43,8 +43,8 @@ class ArchitectureTest {
           "backup",
           "transfer",
           "erasure",
-"migration",
-"coordinator",
+          "migration",
+          "coordinator",
           "admin",
           "shard",
           "replication",
@@ -81,7 +81,7 @@ class ArchitectureTest {
 
   private static final String OLD_FORMAT_READER = ".*\\.(Legacy\\w+|FenceHistory)(\\$.*)?";
 
-private static final Pattern NONDETERMINISTIC_METHOD =
+  private static final Pattern NONDETERMINISTIC_METHOD =
       Pattern.compile(
           String.join(
               "|",
@@ -108,7 +108,9 @@ private static final Pattern NONDETERMINISTIC_METHOD =
           .dependOnClassesThat()
           .resideInAnyPackage("io.purgedb.cluster..", "io.purgedb.transport..");
 
-  /** Stored digests include some fields of formats 1 to 4, so {@code model} must interpret those. */
+  /**
+   * Stored digests include some fields of formats 1 to 4, so {@code model} must interpret those.
+   */
   @ArchTest
   static final ArchRule READERS_OF_OLD_FORMATS_ARE_CONFINED =
       noClasses()
@@ -123,7 +125,8 @@ private static final Pattern NONDETERMINISTIC_METHOD =
           .that()
           .resideOutsideOfPackages("..migration..", "io.purgedb.model")
           .should()
-          .dependOnClassesThat(resideInAnyPackage("io.purgedb.model").and(nameMatching(OLD_FORMAT_READER)));
+          .dependOnClassesThat(
+              resideInAnyPackage("io.purgedb.model").and(nameMatching(OLD_FORMAT_READER)));
 
   /** Each of these decodes stored bytes, or carries old records into another database. */
   @ArchTest
@@ -140,7 +143,8 @@ private static final Pattern NONDETERMINISTIC_METHOD =
           .dependOnClassesThat()
           .resideInAPackage("io.purgedb..migration..");
 
-  @ArchTest static final ArchRule PROTOCOL_CODE_USES_NO_FILES_SOCKETS_THREADS_OR_ENTROPY =
+  @ArchTest
+  static final ArchRule PROTOCOL_CODE_USES_NO_FILES_SOCKETS_THREADS_OR_ENTROPY =
       noClasses()
           .that()
           .resideInAnyPackage(PROTOCOL_PACKAGES)

@@ -1,6 +1,5 @@
 package io.purgedb.backup;
 
-import io.purgedb.transfer.ChunkTransfer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
@@ -11,6 +10,7 @@ import io.purgedb.model.LeafReplacement;
 import io.purgedb.rule.LegalHold;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
+import io.purgedb.transfer.ChunkTransfer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,7 +18,8 @@ import java.util.concurrent.CompletableFuture;
  * Copies the documents under a legal hold from the frozen database {@code replaced} into {@code
  * staging}, whose backup may lack them. It is idempotent.
  */
-record HeldDocumentTransfer(BackupContext context, DatabaseInfo replaced, DatabaseInfo staging) implements ChunkTransfer.Target {
+record HeldDocumentTransfer(BackupContext context, DatabaseInfo replaced, DatabaseInfo staging)
+    implements ChunkTransfer.Target {
   /** Fails with status 409 unless {@code staging} then has exactly the held leaves. */
   CompletableFuture<?> copyDocuments() {
     return replaced.getHolds().isEmpty()
@@ -33,7 +34,9 @@ record HeldDocumentTransfer(BackupContext context, DatabaseInfo replaced, Databa
 
   private CompletableFuture<Boolean> copyPage(List<Document> states) {
     List<Document> held = states.stream().filter(replaced.getHolds()::coversDocument).toList();
-    return new ChunkTransfer((owner, chunkId) -> context.readChunk(replaced, owner, chunkId), this).copyStates(held).thenApply(_ -> true);
+    return new ChunkTransfer((owner, chunkId) -> context.readChunk(replaced, owner, chunkId), this)
+        .copyStates(held)
+        .thenApply(_ -> true);
   }
 
   @Override

@@ -1,12 +1,11 @@
 package io.purgedb.backup;
 
-import io.purgedb.migration.LegacyPurges;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.migration.LegacyPurges;
 import io.purgedb.model.DiscardedHistory;
 import io.purgedb.model.Document;
-import io.purgedb.model.LegacyCollisions;
 import io.purgedb.model.RestoreMerge;
 import io.purgedb.replication.quorum.RestoreInput;
 import io.purgedb.replication.quorum.RestoreProtocol;
@@ -50,8 +49,7 @@ final class RegistryTransfer {
             scope,
             (_, states) ->
                 writer
-                    .storeStates(
-                        target, LegacyPurges.recordCreations(states))
+                    .storeStates(target, LegacyPurges.recordCreations(states))
                     .thenApply(_ -> true))
         .thenCompose(_ -> copyRules(sources, target))
         .thenApply(rules -> new RuleSet(target.hashKey(), rules.listRules()));

@@ -1,7 +1,5 @@
 package io.purgedb.backup;
 
-import io.purgedb.transfer.ChunkTransfer;
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
@@ -20,14 +18,14 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.shard.ShardPosition;
+import io.purgedb.transfer.ChunkTransfer;
 import io.purgedb.transfer.RuleBatch;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -123,7 +121,9 @@ final class ReshardCopy implements ChangeStream.Target, ReshardedOrders.CopyWrit
 
   @Override
   public CompletableFuture<?> storeStates(List<Document> states) {
-    return new ChunkTransfer((owner, chunkId) -> context.readChunk(source, owner, chunkId), new SplitTarget()).copyStates(states);
+    return new ChunkTransfer(
+            (owner, chunkId) -> context.readChunk(source, owner, chunkId), new SplitTarget())
+        .copyStates(states);
   }
 
   private CompletableFuture<?> storeConvertedStates(List<Document> states) {
@@ -187,7 +187,9 @@ final class ReshardCopy implements ChangeStream.Target, ReshardedOrders.CopyWrit
                 hashesByFormerId.put(chunkId, Chunks.computeHash(converted.key(), bytes));
                 return context.writer().storeChunk(staging, converted.key(), bytes);
               },
-              () -> storeConvertedStates(List.of(ShardSplit.replaceChunkHashes(converted, hashesByFormerId)))));
+              () ->
+                  storeConvertedStates(
+                      List.of(ShardSplit.replaceChunkHashes(converted, hashesByFormerId)))));
     }
   }
 }

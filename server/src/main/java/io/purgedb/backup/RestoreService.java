@@ -1,6 +1,5 @@
 package io.purgedb.backup;
 
-import io.purgedb.migration.LegacyPurges;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -11,6 +10,7 @@ import io.purgedb.cluster.RestoreRules;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.cluster.lifecycle.DatabaseState.Staging;
 import io.purgedb.cluster.lifecycle.RestorePhase;
+import io.purgedb.migration.LegacyPurges;
 import io.purgedb.migration.suppression.LegacyRestoreFilter;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
@@ -18,7 +18,6 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.HiddenIds;
-import io.purgedb.model.LegacyCollisions;
 import io.purgedb.model.RuleRecords;
 import io.purgedb.replication.quorum.RestoreInput;
 import io.purgedb.replication.quorum.RestoreProtocol;
@@ -335,7 +334,10 @@ public final class RestoreService {
   }
 
   private CompletableFuture<Document> separateLegacyPurge(DatabaseInfo staging, Document backup) {
-    return LegacyPurges.separatePurge(backup, key -> writer.readState(staging, key), entries -> writer.storeStates(staging, entries));
+    return LegacyPurges.separatePurge(
+        backup,
+        key -> writer.readState(staging, key),
+        entries -> writer.storeStates(staging, entries));
   }
 
   private static void checkDocument(Document document) {

@@ -1,10 +1,10 @@
 package io.purgedb.erasure;
 
-import io.purgedb.cluster.lifecycle.DatabaseState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.ConsumerMirrors;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
@@ -138,7 +138,8 @@ final class DatabaseAudit {
   /** A standby stores nothing, because the receipts are those of its primary. */
   private CompletableFuture<?> storeUnconfirmedConsumers(AuditedOrder audited) {
     DatabaseState state = records.getCurrentDatabase().getState();
-if (audited.unconfirmedConsumers.isEmpty() || (state instanceof DatabaseState.Linked && !state.isServing())) {
+    if (audited.unconfirmedConsumers.isEmpty()
+        || (state instanceof DatabaseState.Linked && !state.isServing())) {
       return completedFuture(null);
     }
     List<String> names = List.copyOf(audited.unconfirmedConsumers);

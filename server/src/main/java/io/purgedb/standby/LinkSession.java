@@ -1,7 +1,5 @@
 package io.purgedb.standby;
 
-import io.purgedb.transfer.ChunkTransfer;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.backup.BackupContext;
@@ -10,26 +8,22 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.lifecycle.DatabaseState;
-import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.Timelines;
-import io.purgedb.runtime.Futures;
+import io.purgedb.transfer.ChunkTransfer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that a database makes to its peer while its state is {@code database}. */
 record LinkSession(BackupContext context, PeerCluster peer, DatabaseInfo database) {
-  
 
   DatabaseState.Linked getLink() {
     return (DatabaseState.Linked) database.getState();
@@ -98,9 +92,9 @@ record LinkSession(BackupContext context, PeerCluster peer, DatabaseInfo databas
   }
 
   /**
- * Passes {@code states} to {@code sender}, each after its chunks.
- *
- * @param chunkFinder asks the peer which chunks of a state it needs
+   * Passes {@code states} to {@code sender}, each after its chunks.
+   *
+   * @param chunkFinder asks the peer which chunks of a state it needs
    */
   CompletableFuture<Void> sendWithChunks(
       List<Document> states,
@@ -115,14 +109,23 @@ record LinkSession(BackupContext context, PeerCluster peer, DatabaseInfo databas
 
           @Override
           public CompletableFuture<ChunkTransfer.Upload> beginUpload(Document owner) {
-            return chunkFinder.apply(owner).thenApply(missing ->
-                new ChunkTransfer.Upload(
-                    LongArrayList.wrap(missing.chunkIds()),
-                    (_, bytes) -> callPeer(PeerProtocol.STORE_CHUNK, new PeerProtocol.Chunk(owner.key(), missing.removalDigest(), bytes)),
-                    () -> sender.apply(List.of(owner))));
+            return chunkFinder
+                .apply(owner)
+                .thenApply(
+                    missing ->
+                        new ChunkTransfer.Upload(
+                            LongArrayList.wrap(missing.chunkIds()),
+                            (_, bytes) ->
+                                callPeer(
+                                    PeerProtocol.STORE_CHUNK,
+                                    new PeerProtocol.Chunk(
+                                        owner.key(), missing.removalDigest(), bytes)),
+                            () -> sender.apply(List.of(owner))));
           }
         };
-    return new ChunkTransfer((owner, chunkId) -> context.readChunk(database, owner, chunkId), target).copyStates(states);
+    return new ChunkTransfer(
+            (owner, chunkId) -> context.readChunk(database, owner, chunkId), target)
+        .copyStates(states);
   }
 
   /** Returns the receipt of {@code orderId} in the form for the peer. */

@@ -1,12 +1,13 @@
 package io.purgedb.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cli.TaskQueue.Assignment;
 import io.purgedb.repository.task.TaskProtocol;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.purgedb.cli.TaskQueue.Assignment;
 
 final class TaskQueueTest {
   private static final long SECOND_NANOS = 1_000_000_000;
@@ -16,9 +17,15 @@ final class TaskQueueTest {
     List<Integer> first = List.of(0, 1, 2);
     List<Integer> second = List.of(3, 4, 5);
     // Each table has become two shards.
-    TaskQueue queue = new TaskQueue(new TaskProtocol.Plan(List.of(first, first, first, first, second, second, first, first, first, first), 1), 5);
+    TaskQueue queue =
+        new TaskQueue(
+            new TaskProtocol.Plan(
+                List.of(first, first, first, first, second, second, first, first, first, first), 1),
+            5);
 
-    assertThat(queue.assignTasks(0)).containsExactly(new Assignment(0, 0), new Assignment(1, 1), new Assignment(2, 3), new Assignment(3, 2));
+    assertThat(queue.assignTasks(0))
+        .containsExactly(
+            new Assignment(0, 0), new Assignment(1, 1), new Assignment(2, 3), new Assignment(3, 2));
     queue.recordSuccess(new Assignment(1, 1));
     assertThat(queue.assignTasks(0)).containsExactly(new Assignment(4, 1));
   }
@@ -40,7 +47,8 @@ final class TaskQueueTest {
 
   @Test
   void busyNodeGetsNoMoreTasksThanItStillRuns() {
-    TaskQueue queue = new TaskQueue(new TaskProtocol.Plan(Collections.nCopies(6, List.of(0)), 3), 6);
+    TaskQueue queue =
+        new TaskQueue(new TaskProtocol.Plan(Collections.nCopies(6, List.of(0)), 3), 6);
     List<Assignment> running = queue.assignTasks(0);
 
     queue.recordRefusal(running.get(2), 0);

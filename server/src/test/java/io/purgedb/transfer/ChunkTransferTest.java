@@ -1,5 +1,9 @@
 package io.purgedb.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Content;
@@ -17,9 +21,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static org.assertj.core.api.Assertions.assertThat;
+
 final class ChunkTransferTest {
   private static final int CHUNK_COUNT = 20;
 
@@ -52,7 +54,8 @@ final class ChunkTransferTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 30})
   void severalChunksAreInFlightAndEachOwnerFollowsItsChunks(int ownerCount) {
-    List<Document> owners = IntStream.range(0, ownerCount).mapToObj(ChunkTransferTest::createOwner).toList();
+    List<Document> owners =
+        IntStream.range(0, ownerCount).mapToObj(ChunkTransferTest::createOwner).toList();
 
     CompletableFuture<Void> result = transfer.copyStates(owners);
 
@@ -60,7 +63,8 @@ final class ChunkTransferTest {
     while (!pendingWrites.isEmpty()) {
       pendingWrites.removeLast().complete(null);
       assertThat(pendingWrites).hasSizeLessThanOrEqualTo(8);
-      assertThat(storedStates).allMatch(owner -> storedChunkIds.containsAll(Chunks.collectIds(owner)));
+      assertThat(storedStates)
+          .allMatch(owner -> storedChunkIds.containsAll(Chunks.collectIds(owner)));
     }
     assertThat(result).isCompleted();
     assertThat(storedStates).containsExactlyInAnyOrderElementsOf(owners);
@@ -81,10 +85,22 @@ final class ChunkTransferTest {
 
   private static Document createOwner(int index) {
     byte[] id = ("d" + index).getBytes(UTF_8);
-    long[] chunkIds = LongStream.range(0, CHUNK_COUNT).map(offset -> 100L * index + offset).toArray();
+    long[] chunkIds =
+        LongStream.range(0, CHUNK_COUNT).map(offset -> 100L * index + offset).toArray();
     Attachment attachment =
-        new Attachment("file", "text/plain", 1, "md5-", false, CHUNK_COUNT, new Attachment.Chunked(1, chunkIds, new long[2 * CHUNK_COUNT]), 0, List.of());
-    Content content = new Content(false, "{}".getBytes(UTF_8), new byte[0]).withAttachments(List.of(attachment));
-    return new Mutation.AddLeaf(id, List.of(new Revision(1, 1, 1)), 0, content, 10).applyTo(Document.createAbsent(DocumentKey.compute(new byte[16], id)));
+        new Attachment(
+            "file",
+            "text/plain",
+            1,
+            "md5-",
+            false,
+            CHUNK_COUNT,
+            new Attachment.Chunked(1, chunkIds, new long[2 * CHUNK_COUNT]),
+            0,
+            List.of());
+    Content content =
+        new Content(false, "{}".getBytes(UTF_8), new byte[0]).withAttachments(List.of(attachment));
+    return new Mutation.AddLeaf(id, List.of(new Revision(1, 1, 1)), 0, content, 10)
+        .applyTo(Document.createAbsent(DocumentKey.compute(new byte[16], id)));
   }
 }

@@ -1,10 +1,10 @@
 package io.purgedb.simulator.scenario;
 
-import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.DeletionRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.ConsumerMirrors;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.FeatureLevelCommands;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
@@ -103,7 +103,8 @@ final class UnconfirmedConsumerTest {
     String orderId = submitOrder("a");
     fixture.runForSeconds(20);
     SuppressionFixture requests = new SuppressionFixture(fixture.cluster);
-    fixture.cluster.nodes.forEach(node -> requests.erasureServices.put(node.getQueries(), fixture.services.get(node.id)));
+    fixture.cluster.nodes.forEach(
+        node -> requests.erasureServices.put(node.getQueries(), fixture.services.get(node.id)));
     String name = requests.deleteDatabase().name();
     fixture.runForSeconds(120);
 
