@@ -15,7 +15,9 @@ public interface ClusterAccess {
   StateSource openSource(String name, long databaseId);
 
   /**
-   * @param keepIds the documents to admit if they are unresolved
+   * Opens the restore whose staging database has {@code stagingId}.
+ *
+ * @param keepIds the documents to admit if they are unresolved
    * @param resultListener receives the result of each batch of documents, on any thread
    */
   RestoreSink openSink(

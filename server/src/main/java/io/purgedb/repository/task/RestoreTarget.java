@@ -21,9 +21,7 @@ import java.util.function.LongConsumer;
  */
 public record RestoreTarget(
     long stagingId, byte[] hashKey, int shardCount, Set<String> keepIds, EncodedRules erasedRules) {
-  /**
-   * @param batchResults those that have something to report
-   */
+  /** {@code batchResults} omits the results that have nothing to report. */
   public record Result(long entryCount, List<RestoreService.UploadResult> batchResults) {}
 
   /** Uploads {@code frames}, whose keys refer to {@code sourceShardCount} shards. */

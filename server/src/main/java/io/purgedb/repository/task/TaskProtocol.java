@@ -18,7 +18,9 @@ public final class TaskProtocol {
   public record Plan(List<List<Integer>> placement, int slotCount) {}
 
   /**
-   * @param location an absolute directory, or {@code s3:URL}
+   * Where a node finds a repository.
+ *
+ * @param location an absolute directory, or {@code s3:URL}
    * @param credentials null for a directory
    */
   public record RepositoryAddress(
