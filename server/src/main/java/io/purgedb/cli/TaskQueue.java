@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -45,7 +45,7 @@ final class TaskQueue {
 
   private final TaskProtocol.Plan plan;
   private final int tableCount;
-  private final SortedSet<Integer> pendingTables = new TreeSet<>();
+  private final NavigableSet<Integer> pendingTables = new TreeSet<>();
   private final Map<Integer, NodeState> nodesById = new HashMap<>();
   private final Map<Integer, Failures> failuresByTable = new HashMap<>();
 

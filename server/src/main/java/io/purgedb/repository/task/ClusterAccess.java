@@ -16,8 +16,8 @@ public interface ClusterAccess {
 
   /**
    * Opens the restore whose staging database has {@code stagingId}.
- *
- * @param keepIds the documents to admit if they are unresolved
+   *
+   * @param keepIds the documents to admit if they are unresolved
    * @param resultListener receives the result of each batch of documents, on any thread
    */
   RestoreSink openSink(

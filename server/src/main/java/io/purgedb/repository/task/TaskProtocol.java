@@ -19,8 +19,8 @@ public final class TaskProtocol {
 
   /**
    * Where a node finds a repository.
- *
- * @param location an absolute directory, or {@code s3:URL}
+   *
+   * @param location an absolute directory, or {@code s3:URL}
    * @param credentials null for a directory
    */
   public record RepositoryAddress(

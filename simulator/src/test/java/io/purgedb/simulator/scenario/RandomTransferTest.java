@@ -8,7 +8,6 @@ import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
 import java.time.Duration;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -17,8 +16,10 @@ import java.util.Set;
  * clusters.
  */
 final class RandomTransferTest extends RestoreModelTestBase {
-  private final Map<Region, SuppressionFixture> requestsByRegion = new IdentityHashMap<>();
-  private final Map<RestoreFixture.Backup, Integer> repositoryNumbers = new IdentityHashMap<>();
+  private final IdentityHashMap<Region, SuppressionFixture> requestsByRegion =
+      new IdentityHashMap<>();
+  private final IdentityHashMap<RestoreFixture.Backup, Integer> repositoryNumbers =
+      new IdentityHashMap<>();
   private StandbyFixture regions;
   private Region primary;
   private RepositoryFixture repository;
