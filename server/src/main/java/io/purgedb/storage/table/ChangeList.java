@@ -2,7 +2,8 @@ package io.purgedb.storage.table;
 
 import io.purgedb.storage.ShardStore.ChangeVisitor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +15,9 @@ import java.util.List;
 public final class ChangeList {
   private static final int BLOCK_CAPACITY = 1024;
   private static final int REMOVED = -1;
+
+  /** The bits of a sequence that fit in a positive long beside an ordinal. */
+  private static final long SUFFIX_MASK = Integer.MAX_VALUE;
 
   /** An entry is an ordinal and the distance of its sequence from the block's base sequence. */
   private static final class Block {
@@ -73,19 +77,21 @@ public final class ChangeList {
 
   /** Lists the entries of {@code keys}, including those with the absent state. */
   public static ChangeList build(KeyTable keys) {
-    long[] sequences = new long[keys.getOrdinalCount()];
-    long[] ordinals = new long[sequences.length];
-    int count = 0;
-    for (int ordinal = 0; ordinal < sequences.length; ordinal++) {
+    // A sort of single longs is vectorized, and takes one pass if few documents were updated.
+    Long2ObjectSortedMap<LongArrayList> entriesByPrefix = new Long2ObjectRBTreeMap<>();
+    for (int ordinal = 0; ordinal < keys.getOrdinalCount(); ordinal++) {
       if (!keys.isFree(ordinal)) {
-        sequences[count] = keys.getSequence(ordinal);
-        ordinals[count++] = ordinal;
+        long sequence = keys.getSequence(ordinal);
+        entriesByPrefix
+            .computeIfAbsent(sequence & ~SUFFIX_MASK, _ -> new LongArrayList())
+            .add(((sequence & SUFFIX_MASK) << Integer.SIZE) | ordinal);
       }
     }
-    LongArrays.radixSort(sequences, ordinals, 0, count);
     ChangeList changes = new ChangeList();
-    for (int index = 0; index < count; index++) {
-      changes.add(sequences[index], (int) ordinals[index]);
+    for (long prefix : entriesByPrefix.keySet()) {
+      LongArrayList entries = entriesByPrefix.get(prefix);
+      Arrays.sort(entries.elements(), 0, entries.size());
+      entries.forEach(entry -> changes.add(prefix | (entry >>> Integer.SIZE), (int) entry));
     }
     return changes;
   }
