@@ -17,10 +17,13 @@ import org.jspecify.annotations.Nullable;
  * @param startPosition in a manifest or snapshot, where replay starts; in a reused segment, its
  *     former base position; in a header file, its base position; otherwise 0
  * @param durablePosition in a manifest or snapshot, a position that the log is known to reach; in a
- *     header file, its end position; 0 in a segment
+ *     header file, its end position; in a segment, {@link #FORMER_KEYS_DESTROYED} or 0
  */
 public record FileHeader(long salt, long startPosition, long durablePosition) {
   public static final int SIZE_BYTES = 36;
+
+  /** Marks a reused segment whose former records were all encrypted. */
+  static final long FORMER_KEYS_DESTROYED = 1;
 
   static final int START_POSITION_OFFSET = 16;
 

@@ -14,6 +14,14 @@ import java.util.function.Consumer;
  * if it is intact, or if the marker proves its sync.
  */
 public final class LogReplay {
+  /**
+   * The end of a replay.
+   *
+   * @param endPosition the end of the committed records
+   * @param hasTornRecords whether valid records of an uncommitted batch follow them
+   */
+  public record Result(long endPosition, boolean hasTornRecords) {}
+
   private static final int WINDOW_BYTES = 256 << 10;
 
   private final ArrayDeque<LogRecord> undecidedRecords = new ArrayDeque<>();
@@ -29,9 +37,8 @@ public final class LogReplay {
    * Passes the committed records and gaps from {@code startPosition} to {@code consumer}.
    *
    * @param syncedPosition the position that the marker names, or 0
-   * @return the end of the committed records
    */
-  public static long replay(
+  public static Result replay(
       SegmentView view, long startPosition, long syncedPosition, Consumer<LogRecord> consumer)
       throws IOException {
     LogReplay replay = new LogReplay(startPosition, consumer);
@@ -55,7 +62,9 @@ public final class LogReplay {
     if (lastCommitEnd == syncedPosition || replay.isIntactThrough(lastCommitEnd)) {
       replay.commitThrough(lastCommitEnd);
     }
-    return replay.committedPosition;
+    return new Result(
+        replay.committedPosition,
+        replay.undecidedRecords.stream().anyMatch(record -> record.type() != RecordType.GAP));
   }
 
   private boolean isIntactThrough(long position) {

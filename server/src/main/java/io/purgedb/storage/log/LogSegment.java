@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param formerBasePosition the base position before the last reuse, or {@link
  *     LogRecord#NO_POSITION}
+ * @param areFormerKeysDestroyed whether all former records are unreadable, and need no zeros
  * @param reuseFence guards the former records; null if there are none, as after recovery
  * @param headers if not null, the segment is <em>stripped</em>, and {@code file} has that format
  */
@@ -21,6 +22,7 @@ record LogSegment(
     long capacityBytes,
     FileHandle file,
     long formerBasePosition,
+    boolean areFormerKeysDestroyed,
     @Nullable OverwriteFence reuseFence,
     @Nullable HeaderFile headers) {
   /**

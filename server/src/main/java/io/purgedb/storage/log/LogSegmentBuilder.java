@@ -52,6 +52,7 @@ final class LogSegmentBuilder {
             capacityBytes,
             file,
             LogRecord.NO_POSITION,
+/* areFormerKeysDestroyed= */ false,
             /* reuseFence= */ null,
             /* headers= */ null);
     try {

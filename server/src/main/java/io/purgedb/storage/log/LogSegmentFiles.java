@@ -357,10 +357,11 @@ public final class LogSegmentFiles {
   /**
    * Makes the log continue at {@code endPosition}, and changes no file.
    *
+   * @param hasCleanTail see {@link SegmentView#clearOutside}
    * @return the blocking step that erases what lies outside the log and makes all files durable. It
    *     precedes {@link Log#start}, and returns {@link SegmentView.Writer#getSkippedPosition}
    */
-  public Task<Long> planRecovery(long endPosition) {
+  public Task<Long> planRecovery(long endPosition, boolean hasCleanTail) {
     SegmentView view = getView();
     List<LogSegment> detached = removeDetachedSegments(endPosition);
     long startPosition = getStartPosition();
@@ -381,7 +382,7 @@ public final class LogSegmentFiles {
       manifest.write(
           new FileHeader(
               getSalt(), startPosition, Math.max(durablePosition, getDurablePositionAtOpen())));
-      long skippedPosition = view.clearOutside(startPosition, endPosition);
+      long skippedPosition = view.clearOutside(startPosition, endPosition, hasCleanTail);
       // In the other order, a crash could leave a torn first batch without any key.
       keys.file.updateKeys(keyChange);
       keys.file.reserveSlots(view.segments.size());
@@ -682,7 +683,7 @@ public final class LogSegmentFiles {
 
   private CompletableFuture<Void> reuseSegment(FencedSegment free) {
     long basePosition = allocatedPosition;
-    return call(view -> recordSegment(segmentDirectory.reuseSegment(free, view.salt, basePosition)))
+    return call(view -> recordSegment(segmentDirectory.reuseSegment(free, view, basePosition)))
         .thenAccept(this::addSegment)
         // The new name may need another block of the directory. A deletion frees an entry.
         .exceptionallyCompose(

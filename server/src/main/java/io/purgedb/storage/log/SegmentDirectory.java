@@ -64,6 +64,7 @@ record SegmentDirectory(FileSystem fileSystem, Path path) {
           Math.max(0, sizeBytes - FileHeader.SIZE_BYTES),
           fileSystem.openMapped(filePath, sizeBytes),
           header == null ? LogRecord.NO_POSITION : header.startPosition(),
+ header != null && header.durablePosition() == FileHeader.FORMER_KEYS_DESTROYED,
           /* reuseFence= */ null,
           /* headers= */ null);
     }
@@ -78,7 +79,7 @@ record SegmentDirectory(FileSystem fileSystem, Path path) {
       return null;
     }
     return new LogSegment(
-        basePosition, capacityBytes, file, LogRecord.NO_POSITION, /* reuseFence= */ null, headers);
+        basePosition, capacityBytes, file, LogRecord.NO_POSITION, /* areFormerKeysDestroyed= */ false, /* reuseFence= */ null, headers);
   }
 
   /**
@@ -114,17 +115,20 @@ record SegmentDirectory(FileSystem fileSystem, Path path) {
   }
 
   /** Durably reassigns the file of {@code free} to the range from {@code basePosition}. */
-  LogSegment reuseSegment(FencedSegment free, long salt, long basePosition) throws IOException {
+  LogSegment reuseSegment(FencedSegment free, SegmentView view, long basePosition) throws IOException {
     LogSegment former = free.segment();
+    // The header file of a replaced segment keeps its metadata key, and holds that metadata anyway.
+    boolean areKeysDestroyed = view.findEncryptedStart(former) == former.basePosition();
     LogSegment segment =
         new LogSegment(
             basePosition,
             former.capacityBytes(),
             former.file(),
             former.basePosition(),
+            areKeysDestroyed,
             free.fence(),
             /* headers= */ null);
-    new FileHeader(salt, former.basePosition(), 0).write(segment.file(), 0);
+    new FileHeader(view.salt, former.basePosition(), areKeysDestroyed ? FileHeader.FORMER_KEYS_DESTROYED : 0).write(segment.file(), 0);
     segment.file().sync();
     fileSystem.rename(former.getPath(path), segment.getPath(path));
     fileSystem.syncDirectory(path);

@@ -47,6 +47,7 @@ final class StoreRecovery {
   /** Whether the log lacks records that were durable. */
   boolean hasLoss;
 
+  boolean hasTornRecords;
   long endPosition;
   long recordCount;
 
@@ -144,8 +145,10 @@ final class StoreRecovery {
 
   private void replayLog(LogSegmentFiles files, long startPosition, long syncedPosition)
       throws IOException {
-    endPosition =
+    LogReplay.Result result =
         LogReplay.replay(files.getView(), startPosition, syncedPosition, this::replayRecord);
+    endPosition = result.endPosition();
+    hasTornRecords = result.hasTornRecords();
   }
 
   /**

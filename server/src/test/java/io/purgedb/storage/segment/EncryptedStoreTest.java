@@ -1,5 +1,6 @@
 package io.purgedb.storage.segment;
 
+import java.util.Arrays;
 import static io.purgedb.storage.segment.StoreFixture.SHARD;
 import static io.purgedb.storage.segment.StoreFixture.encode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -101,6 +102,27 @@ final class EncryptedStoreTest {
           copyDiskWithKeys(formerKeys).findFilesContaining("qzformer").contains(readySegment);
     }
     assertThat(hasFoundFormerRecord).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startZeroesTheFormerRecordsOfReadySegmentsOnlyIfTheyArePlaintext(boolean hasKey) {
+    createStore(10, hasKey);
+    for (int index = 0; index < 300; index++) {
+      fixture.write("id", "qzformer " + "x".repeat(100));
+      fixture.runMaintenance();
+    }
+    fixture.scheduler.await(fixture.store.close());
+    Path readySegment = fixture.listSegments().getLast();
+    byte[] formerBytes = fixture.fileSystem.readAllBytes(readySegment);
+
+    fixture.open();
+
+    assertThat(Arrays.equals(fixture.fileSystem.readAllBytes(readySegment), formerBytes))
+        .isEqualTo(hasKey);
+    assertThat(fixture.fileSystem.findFilesContaining("qzformer"))
+        .isNotEmpty()
+        .doesNotContain(readySegment);
   }
 
   /** A copy of the segment stands for blocks that the device has remapped. */
