@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
-/** The sequential reads of one worker's log. The copies of one quick verification share one. */
+/** The sequential reads of one worker's log. The copies of one verification share one. */
 final class ChecksumPasses {
   private static final int MAX_RUN_COUNT = 16;
 

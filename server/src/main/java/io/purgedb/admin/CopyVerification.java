@@ -58,6 +58,9 @@ final class CopyVerification {
   private static final int MAX_MISMATCH_COUNT = 16_384;
   private static final int MAX_RUNNING_COUNT = 16;
 
+  /** About what a scattered read of a page costs beside a sequential one of a record. */
+  private static final int MAX_PASS_BYTES_PER_DATABASE_BYTE = 16;
+
   private final WorkerParts parts;
   private final ShardStore copy;
   private final Map<Long, String> indexNames;
@@ -107,7 +110,7 @@ final class CopyVerification {
                 runningCount.incrementAndGet();
                 CopyVerification verification = new CopyVerification(parts, copy, step.cursor());
                 return (method.equals(VERIFY)
-                        ? verification.runStep(step.runId())
+                        ? verification.runStep(step.runId(), passes)
                         : verification.runQuickStep(passes.joinPass(step.runId())))
                     .whenComplete((_, _) -> runningCount.decrementAndGet());
               });
@@ -159,9 +162,44 @@ final class CopyVerification {
     return copy;
   }
 
-  private CompletableFuture<VerifyResult> runStep(int runId) {
-    return finishStep(
-        isCold ? verifyColdPages() : startAudits(runId).thenCompose(_ -> verifyPages()));
+  /**
+   * The records of the ordinals are scattered over the log. One sequential pass first brings them
+   * into the page cache, unless most of the log belongs to other databases.
+   */
+  private CompletableFuture<VerifyResult> runStep(int runId, ChecksumPasses passes) {
+    if (isCold) {
+      return finishStep(verifyColdPages());
+    }
+    // The loads below report the damage and the unreadable blocks that concern this copy.
+    CompletableFuture<?> pass =
+        runId != 0 && isLargeDatabase()
+            ? passes.joinPass(runId).handle((_, _) -> true)
+            : completedFuture(true);
+    return awaitPass(pass)
+        .thenCompose(
+            _ ->
+                pass.isDone()
+                    ? finishStep(startAudits(runId).thenCompose(_ -> verifyPages()))
+                    : completedFuture(createUnstartedResult()));
+  }
+
+  private boolean isLargeDatabase() {
+    long databaseBytes = 0;
+    long totalBytes = 0;
+    for (ShardStore other : parts.store().getShards()) {
+      long liveBytes = other.getStatistics().liveBytes();
+      totalBytes += liveBytes;
+      databaseBytes += other.getShard().databaseId() == copy.getShard().databaseId() ? liveBytes : 0;
+    }
+    return databaseBytes * MAX_PASS_BYTES_PER_DATABASE_BYTE >= totalBytes;
+  }
+
+  private CompletableFuture<?> awaitPass(CompletableFuture<?> pass) {
+    return pass.isDone() ? pass : CompletableFuture.anyOf(pass, parts.loop().delay(MAX_STEP_NANOS));
+  }
+
+  private VerifyResult createUnstartedResult() {
+    return new VerifyResult(0, getTotalCount(), 0, List.of(), (long) firstOrdinal);
   }
 
   /** A step that ends before {@code checksumPass} returns its own cursor. */
@@ -170,7 +208,7 @@ final class CopyVerification {
     if (isCold) {
       return finishStep(verifyColdPages());
     }
-    return CompletableFuture.anyOf(checksumPass, parts.loop().delay(MAX_STEP_NANOS))
+    return awaitPass(checksumPass)
         .exceptionally(
             _ -> {
               throw createCopyError(
@@ -179,8 +217,7 @@ final class CopyVerification {
         .thenCompose(
             _ -> {
               if (!checksumPass.isDone()) {
-                return completedFuture(
-                    new VerifyResult(0, getTotalCount(), 0, List.of(), (long) firstOrdinal));
+                return completedFuture(createUnstartedResult());
               }
               if (checksumPass.resultNow().contains(copy.getShard())) {
                 throw createDamageError();
