@@ -136,6 +136,7 @@ public final class ErasureService {
   private final ErasureWorker worker;
   private final RulePreparer preparer;
   private final OrderScheduler scheduler;
+  private final ReferenceIndex references = new ReferenceIndex();
 
   /**
    * Starts the search for orders to resume.
@@ -376,8 +377,13 @@ public final class ErasureService {
     if (beforeId != null && !OrderIds.isValid(beforeId)) {
       throw DatabaseException.createBadRequest("`before` must be the id of an erasure order.");
     }
-    return openRecords(database)
-        .findOrders(beforeId, filter, limit, new ArrayList<>())
+    OrderRecords records = openRecords(database);
+    String reference = filter.reference();
+    // The orders of a partition and the open ones have lists of their own.
+    boolean scansAllOrders = filter.partition() == null && !filter.acceptsOnlyOpenOrders();
+    return (reference != null && scansAllOrders
+            ? references.findOrders(records, beforeId, reference, filter, limit, new ArrayList<>())
+            : records.findOrders(beforeId, filter, limit, new ArrayList<>()))
         .thenCompose(orders -> createReceipts(database, orders));
   }
 

@@ -62,7 +62,7 @@ import org.jspecify.annotations.Nullable;
  * delayed owner cannot write one back.
  */
 record OrderRecords(DatabaseInfo database, DocumentService documents, QueryService queries) {
-  private record Page(List<String> orderIds, List<OrderRecord> orders) {}
+  record Page(List<String> orderIds, List<OrderRecord> orders) {}
 
   /** Follows the id of the order in the name of a {@link ReleaseJob}. */
   static final String RELEASE_SUFFIX = "/release";
@@ -411,22 +411,31 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
                 : readPage(beforeId, pageSize);
     return pageRead.thenCompose(
         page -> {
-          page.orders().stream()
-              .map(order -> order.applyLossMarker(getLossMarkerSinceDemotion()))
-              .filter(order -> filter.acceptsReceipt(Receipt.describeOrder(order)))
-              .limit((long) limit - matches.size())
-              .forEach(matches::add);
+          addMatches(page, filter, limit, matches);
           return page.orderIds().isEmpty() || matches.size() == limit
               ? completedFuture(matches)
               : findOrders(page.orderIds().getLast(), filter, limit, matches);
         });
   }
 
+  void addMatches(Page page, ReceiptFilter filter, int limit, List<OrderRecord> matches) {
+    page.orders().stream()
+        .map(order -> order.applyLossMarker(getLossMarkerSinceDemotion()))
+        .filter(order -> filter.acceptsReceipt(Receipt.describeOrder(order)))
+        .limit((long) limit - matches.size())
+        .forEach(matches::add);
+  }
+
+  /** Returns the ids of up to {@code limit} orders below {@code beforeId}, newest first. */
+  CompletableFuture<List<String>> listOrderIds(@Nullable String beforeId, int limit) {
+    return listIdSuffixes(RegistryRecords.RECEIPT_PREFIX, beforeId, limit);
+  }
+
   static DatabaseException createNoOrderError() {
     return DatabaseException.createNotFound("The erasure order does not exist.");
   }
 
-  private CompletableFuture<Page> readPage(@Nullable String beforeId, int limit) {
+  CompletableFuture<Page> readPage(@Nullable String beforeId, int limit) {
     return readRows(RegistryRecords.RECEIPT_PREFIX, beforeId, limit, true)
         .thenCompose(rows -> Futures.collectAll(rows.stream().map(this::resolveRow).toList()))
         .thenApply(orders -> new Page(orders.stream().map(OrderRecord::getId).toList(), orders));
@@ -442,20 +451,24 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   /** Reads the orders whose ids follow {@code prefix} in the ids of other documents. */
   private CompletableFuture<Page> readListedRecords(
       String prefix, @Nullable String beforeId, int limit) {
+    return listIdSuffixes(prefix, beforeId, limit).thenCompose(this::readRecords);
+  }
+
+  private CompletableFuture<List<String>> listIdSuffixes(
+      String prefix, @Nullable String beforeId, int limit) {
     return readRows(prefix, beforeId, limit, false)
         .thenApply(
             rows ->
                 rows.stream()
                     .map(row -> HiddenIds.getName(row.id()).substring(prefix.length()))
-                    .toList())
-        .thenCompose(this::readRecords);
+                    .toList());
   }
 
   private static String formatEntryPrefix(HashedPartition partition) {
     return RegistryRecords.PARTITION_ENTRY_PREFIX + Long.toHexString(partition.hash()) + "/";
   }
 
-  private CompletableFuture<Page> readRecords(List<String> orderIds) {
+  CompletableFuture<Page> readRecords(List<String> orderIds) {
     return Futures.collectAll(orderIds.stream().map(this::findRecord).toList())
         .thenApply(
             orders -> new Page(orderIds, orders.stream().flatMap(Optional::stream).toList()));

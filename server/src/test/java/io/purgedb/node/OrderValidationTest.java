@@ -236,6 +236,24 @@ final class OrderValidationTest {
     assertThat(sendRequest("GET", "_erasure_fields", "", 200).path("fields")).isEmpty();
   }
 
+  /** "Aa" and "BB" have equal hash codes. */
+  @Test
+  void repeatedSearchByReferenceFindsEarlierAndLaterOrders() throws Exception {
+    for (String reference : List.of("Aa", "BB", "other")) {
+      String id = runOrder("'reference':'" + reference + "','ids':['a']").path("id").asString();
+      while (!sendRequest("GET", "_erasures/" + id, "", 200).path("state").asString().equals("erased")) {
+        Thread.sleep(20);
+      }
+      assertThat(listReferences("?reference=" + reference)).containsExactly(reference);
+    }
+    String lastId = runOrder("'reference':'Aa','ids':['b']").path("id").asString();
+
+    assertThat(listReferences("?reference=Aa")).containsExactly("Aa", "Aa");
+    assertThat(listReferences("?reference=Aa&limit=1")).containsExactly("Aa");
+    assertThat(listReferences("?reference=Aa&before=" + lastId)).containsExactly("Aa");
+    assertThat(listReferences("?reference=absent")).isEmpty();
+  }
+
   @Test
   void signedReceiptNamesTheUserAndCommitsToItsTargets() throws Exception {
     savePatients(List.of("p1", "p2", "p1"));
