@@ -71,6 +71,9 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Compression of documents](compression.md)
 - [Device writes: zeros, the disk queue and the commit rate](disk-writes.md)
 - [Encryption at rest](encryption.md)
+- [A key for each use of a log segment](segment-keys.md)
+- [Rotating the cluster secret](secret-rotation.md)
+- [Declared erasure fields, and the search by reference](declared-fields.md)
 - [One flush for all workers](group-commit.md)
 - [The heap of the key table](key-table-size.md)
 - [Compaction of any segment](selective-compaction.md)

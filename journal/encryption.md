@@ -39,7 +39,7 @@ An unreadable first block loses the whole file. That is new only for a registry 
 
 **Each worker's directory has its own key file,** because it can be a disk that is replaced by itself. One more covers the metadata and the access log. Each is stored twice, and overwritten in place, damaged copy first.
 
-**The log has one key for each directory, and a nonce for each start.** This departs from one key for each use of a file:
+**The log first had one key for each directory, and a nonce for each start.** [Segment keys](segment-keys.md) have since replaced that key. It departed from one key for each use of a file:
 
 - A record is encoded before its segment may exist, and can span several.
 - The key of a segment would be a single point of loss for 64 MiB, where damage today costs one record.
@@ -47,7 +47,7 @@ An unreadable first block loses the whole file. That is new only for a registry 
 
 The keystream offset is the log position, which one process never writes twice. A torn batch or a copied directory is continued by another process, with another nonce: 48 random bits, and 16 of the key's id.
 Two starts that write the same position collide with probability 2^-48. Each record stores the nonce, so a start needs no write of a key, and no record depends on another. That takes 9 bytes.
-So **log segments are still erased by zeros**, and a remapped block of the log stays readable with the node's keys.
+So log segments were still erased by zeros, and a remapped block of the log stayed readable with the node's keys.
 
 **Record metadata is encrypted too.** The study left headers in plaintext. But they hold digests of revisions, covers and the names of consumers. Only the type, sizes and link remain. Checksums cover the ciphertext, so finding and verifying records needs no key.
 
@@ -89,11 +89,14 @@ It throws if it cannot unwrap a key. The simulator's check of erased bytes, and 
 - In the simulator, a node at first got its late key at any restart. The rewrite that follows failed a test that forbids rewrites, and would have hidden faults of the eraser in others. Now only the random faults add a key.
 - Swapping directories gave an encrypted one to a simulated node without a key. It stopped correctly, but the simulator knew only the refusal of a wrong identity.
 - `status` showed the new key id although a full disk had prevented the write of a key file. It now shows none until both copies are written. No test covers that report.
+- A voter on an empty disk stored the Raft log in plaintext for a second, because the permit came from its cache, which is filled later. While the cache is empty, the level to which the log leads now gives the permit too.
+- An independent test, run by a model, made `search-files` report a clean node for a quoted id, for Latin-1 input and for a text that a client had sent with JSON escapes. It now strips the input, refuses other encodings, and also searches each text with its escapes decoded.
+  Enumerating the escaped spellings of a pattern was the alternative, but each JSON library escapes other characters.
+- The same test gave it 20,000 lines and 74 MB, which had not finished after 230 s of CPU. It now uses one Aho-Corasick pass.
 
 ## Limits
 
-- A voter on an empty disk may store the Raft log before its cache has received the feature level. That file is plaintext until its rewrite a second later. This follows from the code, and was not observed.
 - Destroying a key overwrites one block. If the device has remapped that block, it and the node's keys reveal whatever remains of the file.
-- Rotation keeps the directory keys. The ids in the log's nonces leave room for several.
+- Rotation keeps the directory keys.
 - The cluster simulator damages only `key.0`. `KeyFileTest` damages and tears either copy.
 - `DeviceFaultTest`, which needs a loop device, has not run with encryption.

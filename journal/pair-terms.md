@@ -98,4 +98,4 @@ The mix took 0.99 ms in 0.6.0, and 0.49 with pairs. 21.7M such documents need 1.
 - **A lower threshold** halves the phrases of two words for 36 B. It was not taken, because the index already exceeds its budget of 225 B more.
 - **Long phrases of letters still read positions,** because their inner letters repeat in a document. Verification is 41% of the phrase-heavy profile, and `preadv2` a quarter.
 - **Omitting pairs in the copies that are rarely searched** would save two thirds of the cost in a cluster of three nodes. But a flush cannot know whether searches will come, and a merge never regains a pair.
-- **A full `verify` may have become slower.** One run took 181 µs for each document copy, and an earlier one of 0.6.0 with other shards 44 µs. The two were not compared or profiled. `PairAudit` builds two hash tables for each document, and is the first suspect.
+- **A full `verify` had become four times slower,** through a [quadratic array growth](verify.md#a-regression) in `PairAudit`.

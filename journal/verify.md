@@ -48,3 +48,20 @@ also answers 503, for each of its copies: with two copies at a time, 8 shards to
 | Ask `/_cluster/status` after a refusal | Not built: under the same overload it may call a healthy node unreachable |
 | A separate error, `copy_unavailable`, as soon as the failure detector marks the node as down | Refused a node that had returned a moment earlier |
 | The same, after a ping of 250 ms to a node that is marked as down | Chosen |
+
+## A regression
+
+With pair terms, `verify` took 427 and 502 µs for each copy, against 127 and 85 in 0.6.0 (three nodes, 150,000 documents of 1.5 KB, a busy machine, not alternated). The suspect was the pair of hash tables that `PairAudit` builds for each document.
+A profile gave those 7.5%. The table of paired words had 21%, and most of the collector's 17%: fastutil's `LongArrayList.size(int)` grows to exactly that size, so each word copied the array. Small segments, as in the tests, did not show it.
+
+## Sequential reads
+
+The earlier study measured 19 s for cached files, and 95 s for uncached ones after updates, with six times the live bytes read. Its prototype scanned a log into range digests at 0.37 µs for each record, and 5.1 with a checksum of the content.
+
+| Option | Why not |
+|---|---|
+| One scan of a worker's log that feeds the fingerprints and the index audits of all its copies | About 38 B of heap for each document at once, so large nodes would need several scans, which their peers would have to match. Not built |
+| Visit each copy's ordinals in log order | A copy has a small share of its worker's log, and the peer's order differs, so the reads stay scattered |
+| **Join the sequential pass of `--quick` first, and then load as before** | Chosen. The checks are unchanged |
+
+It helps only while the log fits in the page cache. A larger one is read once more, and then at random as before.

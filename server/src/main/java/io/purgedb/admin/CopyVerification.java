@@ -189,7 +189,8 @@ final class CopyVerification {
     for (ShardStore other : parts.store().getShards()) {
       long liveBytes = other.getStatistics().liveBytes();
       totalBytes += liveBytes;
-      databaseBytes += other.getShard().databaseId() == copy.getShard().databaseId() ? liveBytes : 0;
+      databaseBytes +=
+          other.getShard().databaseId() == copy.getShard().databaseId() ? liveBytes : 0;
     }
     return databaseBytes * MAX_PASS_BYTES_PER_DATABASE_BYTE >= totalBytes;
   }

@@ -241,7 +241,10 @@ final class OrderValidationTest {
   void repeatedSearchByReferenceFindsEarlierAndLaterOrders() throws Exception {
     for (String reference : List.of("Aa", "BB", "other")) {
       String id = runOrder("'reference':'" + reference + "','ids':['a']").path("id").asString();
-      while (!sendRequest("GET", "_erasures/" + id, "", 200).path("state").asString().equals("erased")) {
+      while (!sendRequest("GET", "_erasures/" + id, "", 200)
+          .path("state")
+          .asString()
+          .equals("erased")) {
         Thread.sleep(20);
       }
       assertThat(listReferences("?reference=" + reference)).containsExactly(reference);

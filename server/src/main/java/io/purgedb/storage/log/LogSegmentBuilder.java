@@ -52,7 +52,7 @@ final class LogSegmentBuilder {
             capacityBytes,
             file,
             LogRecord.NO_POSITION,
-/* areFormerKeysDestroyed= */ false,
+            /* areFormerKeysDestroyed= */ false,
             /* reuseFence= */ null,
             /* headers= */ null);
     try {

@@ -64,7 +64,7 @@ record SegmentDirectory(FileSystem fileSystem, Path path) {
           Math.max(0, sizeBytes - FileHeader.SIZE_BYTES),
           fileSystem.openMapped(filePath, sizeBytes),
           header == null ? LogRecord.NO_POSITION : header.startPosition(),
- header != null && header.durablePosition() == FileHeader.FORMER_KEYS_DESTROYED,
+          header != null && header.durablePosition() == FileHeader.FORMER_KEYS_DESTROYED,
           /* reuseFence= */ null,
           /* headers= */ null);
     }
@@ -79,7 +79,13 @@ record SegmentDirectory(FileSystem fileSystem, Path path) {
       return null;
     }
     return new LogSegment(
-        basePosition, capacityBytes, file, LogRecord.NO_POSITION, /* areFormerKeysDestroyed= */ false, /* reuseFence= */ null, headers);
+        basePosition,
+        capacityBytes,
+        file,
+        LogRecord.NO_POSITION,
+        /* areFormerKeysDestroyed= */ false,
+        /* reuseFence= */ null,
+        headers);
   }
 
   /**
@@ -115,7 +121,8 @@ record SegmentDirectory(FileSystem fileSystem, Path path) {
   }
 
   /** Durably reassigns the file of {@code free} to the range from {@code basePosition}. */
-  LogSegment reuseSegment(FencedSegment free, SegmentView view, long basePosition) throws IOException {
+  LogSegment reuseSegment(FencedSegment free, SegmentView view, long basePosition)
+      throws IOException {
     LogSegment former = free.segment();
     // The header file of a replaced segment keeps its metadata key, and holds that metadata anyway.
     boolean areKeysDestroyed = view.findEncryptedStart(former) == former.basePosition();
@@ -128,7 +135,11 @@ record SegmentDirectory(FileSystem fileSystem, Path path) {
             areKeysDestroyed,
             free.fence(),
             /* headers= */ null);
-    new FileHeader(view.salt, former.basePosition(), areKeysDestroyed ? FileHeader.FORMER_KEYS_DESTROYED : 0).write(segment.file(), 0);
+    new FileHeader(
+            view.salt,
+            former.basePosition(),
+            areKeysDestroyed ? FileHeader.FORMER_KEYS_DESTROYED : 0)
+        .write(segment.file(), 0);
     segment.file().sync();
     fileSystem.rename(former.getPath(path), segment.getPath(path));
     fileSystem.syncDirectory(path);

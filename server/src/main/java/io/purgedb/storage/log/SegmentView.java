@@ -159,8 +159,9 @@ public final class SegmentView {
    * Zeroes all bytes outside the range, and syncs all files. The block of {@code startPosition}
    * stays if it is unreadable, because it may hold live records.
    *
-   * @param hasCleanTail whether the log is intact, and has no valid record after {@code endPosition}.
-   *     The later segments are then skipped if they hold only the ciphertext of destroyed keys
+   * @param hasCleanTail whether the log is intact, and has no valid record after {@code
+   *     endPosition}. The later segments are then skipped if they hold only the ciphertext of
+   *     destroyed keys
    * @return see {@link Writer#getSkippedPosition}
    */
   long clearOutside(long startPosition, long endPosition, boolean hasCleanTail) throws IOException {
@@ -174,8 +175,11 @@ public final class SegmentView {
     writer.clearNonZero(0, blockPosition);
     preservingWriter.clearNonZero(blockPosition, startPosition);
     for (LogSegment segment : segments) {
-      if (!(hasCleanTail && segment.areFormerKeysDestroyed() && segment.basePosition() > endPosition)) {
-        writer.clearNonZero(Math.max(endPosition, segment.basePosition()), segment.getEndPosition());
+      if (!(hasCleanTail
+          && segment.areFormerKeysDestroyed()
+          && segment.basePosition() > endPosition)) {
+        writer.clearNonZero(
+            Math.max(endPosition, segment.basePosition()), segment.getEndPosition());
       }
     }
     for (LogSegment segment : segments) {

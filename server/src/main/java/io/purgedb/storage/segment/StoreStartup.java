@@ -75,7 +75,10 @@ final class StoreStartup {
       // returns.
       marker.invalidateForLog(history, hasLoss);
     }
-    LogSegmentFiles.Task<Long> logCleanup = files.planRecovery(recovery.endPosition, !hasLoss && !recovery.hasTornRecords && badBlocks.getBlockCount() == 0);
+    LogSegmentFiles.Task<Long> logCleanup =
+        files.planRecovery(
+            recovery.endPosition,
+            !hasLoss && !recovery.hasTornRecords && badBlocks.getBlockCount() == 0);
     Log log = new Log(loop, files, marker, config, recovery.endPosition);
     SegmentStore store =
         new SegmentStore(

@@ -1,6 +1,5 @@
 package io.purgedb.storage.segment;
 
-import java.util.Arrays;
 import static io.purgedb.storage.segment.StoreFixture.SHARD;
 import static io.purgedb.storage.segment.StoreFixture.encode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
