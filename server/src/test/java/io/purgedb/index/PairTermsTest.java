@@ -93,6 +93,25 @@ class PairTermsTest {
     assertThat(fixture.countHits("pain-chest")).isEqualTo(BUFFER_COUNT / 2);
   }
 
+  @Test
+  void countStopsEarlyOnlyIfTheCandidatesPromiseASurplusOfMatches() {
+    // The repeated inner words leave each candidate to the count.
+    writeDocuments(
+        BUFFER_COUNT,
+        number ->
+            number < 70
+                ? "a b b c"
+                : number < 120 ? "x y z y y" : number < 140 ? "x y y z y" : "o");
+
+    SearchResult frequent = searchWithCountLimit("a-b-b-c", 10);
+    SearchResult rare = searchWithCountLimit("x-y-y-z", 10);
+
+    assertThat(frequent.isCountExact()).isFalse();
+    assertThat(frequent.totalHitCount()).isEqualTo(10);
+    assertThat(rare.isCountExact()).isTrue();
+    assertThat(rare.totalHitCount()).isEqualTo(20);
+  }
+
   private void writeDocuments(int count, IntFunction<String> texts) {
     for (int number = 0; number < count; number++) {
       ids.add("id" + ids.size());
@@ -109,6 +128,10 @@ class PairTermsTest {
   }
 
   private SearchResult searchWithCountLimit(String query) {
+    return searchWithCountLimit(query, 1);
+  }
+
+  private SearchResult searchWithCountLimit(String query, int countLimit) {
     SearchRequest request =
         new SearchRequest(
             IndexFixture.TEXT_INDEX,
@@ -119,7 +142,7 @@ class PairTermsTest {
             1,
             null,
             FacetCounts.Request.NONE,
-            1);
+            countLimit);
     return fixture
         .await(fixture.manager.getQueries().search(List.of(fixture.copy), request))
         .getFirst();

@@ -71,10 +71,20 @@ public final class BitWriter {
 
   /** Appends the bits of a padded array from {@code startOffset} up to {@code endOffset}. */
   public void copyBits(byte[] padded, long startOffset, long endOffset) {
-    for (long offset = startOffset; offset < endOffset; offset += MAX_WIDTH) {
-      int width = (int) Math.min(MAX_WIDTH, endOffset - offset);
-      appendBits(readBits(padded, offset, width), width);
+    long offset = startOffset;
+    // A step of whole bytes leaves the number of pending bits as it is.
+    byte[] bytes = content.reserve((int) ((endOffset - offset) >>> 3) + Long.BYTES);
+    int size = content.size;
+    long bits = pendingBits;
+    for (; offset + MAX_WIDTH <= endOffset; offset += MAX_WIDTH, size += MAX_WIDTH / Byte.SIZE) {
+      bits |= readBits(padded, offset, MAX_WIDTH) << pendingCount;
+      Bytes.setLong(bytes, size, bits);
+      bits >>>= MAX_WIDTH;
     }
+    content.size = size;
+    pendingBits = bits;
+    int width = (int) (endOffset - offset);
+    appendBits(readBits(padded, offset, width), width);
   }
 
   /** Returns the number of complete bytes. */

@@ -151,10 +151,8 @@ public final class Intersection {
     int count = keptCount;
     for (int index = startIndex; index < endIndex; index++) {
       int number = tested[index];
-      // Most masks are nearly empty or full, and a predicted branch lets the cache misses overlap.
-      if ((mask[(number >>> 6) - baseIndex] >>> number & 1) != 0) {
-        kept[count++] = number;
-      }
+      kept[count] = number;
+      count += (int) (mask[(number >>> 6) - baseIndex] >>> number) & 1;
     }
     return count;
   }

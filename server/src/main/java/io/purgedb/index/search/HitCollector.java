@@ -63,6 +63,12 @@ final class HitCollector {
   /** Up to this many times the count limit, verifying all documents is cheap enough. */
   private static final int VERIFICATIONS_PER_COUNTED_MATCH = 8;
 
+  /**
+   * From this many times the count limit, the other shards reach their limits too, so a lower bound
+   * causes no second round.
+   */
+  private static final int MIN_SURPLUS_FACTOR = 3;
+
   /** A verification, which may decode a page of each word, costs as much as this many scores. */
   private static final int SCORES_PER_VERIFICATION = 10;
 
@@ -73,6 +79,15 @@ final class HitCollector {
   private final ScoreWeights weights;
   private final FacetCounts facets;
   private final long countLimit;
+
+  /** Whether the count may continue beyond {@link #countLimit}. */
+  private final boolean isCountCheap;
+
+  /** The possible matches that the count has yet to verify. */
+  private long uncertainCount;
+
+  private long verificationCount;
+  private long verifiedMatchCount;
   private final int[] frequencies;
   private final int[] clausesByRarity;
 
@@ -125,9 +140,9 @@ final class HitCollector {
         Objects.requireNonNullElseGet(request.weights(), () -> statistics.computeWeights(clauses));
     facets = request.facets().createCounts();
     long requestedLimit = (long) request.countLimitPerShard() * shardCount;
-    boolean isCheap =
-        possibleCount - matchCount <= VERIFICATIONS_PER_COUNTED_MATCH * requestedLimit;
-    countLimit = isCheap ? Long.MAX_VALUE : Math.max(request.limit(), requestedLimit);
+    uncertainCount = possibleCount - matchCount;
+    isCountCheap = uncertainCount <= VERIFICATIONS_PER_COUNTED_MATCH * requestedLimit;
+    countLimit = Math.max(request.limit(), requestedLimit);
     noValues = new byte[order.keys().size()][];
     usesValues = order.usesValues();
     isScoreOrder = order.equals(SortOrder.RELEVANCE) || order.keys().isEmpty();
@@ -156,10 +171,8 @@ final class HitCollector {
   /** Returns the cost of {@link #collectHits} for each word of the query, in scored documents. */
   long estimateCost() {
     long possibleCount = 0;
-    long uncertainCount = 0;
     for (PartMatches part : parts) {
       possibleCount += part.getPossibleMatches().getSize();
-      uncertainCount += part.getPossibleMatches().getSize() - part.getCertainMatches().getSize();
     }
     long scoreCount = needsVisits() ? possibleCount : 0;
     if (skipsDocuments()) {
@@ -175,11 +188,9 @@ final class HitCollector {
               : Math.min(
                   possibleCount, scannedCount / SCANNED_COUNT_PER_SCORE + 8L * request.limit());
     }
-    long verificationCount =
-        countLimit == Long.MAX_VALUE
-            ? uncertainCount
-            : Math.min(uncertainCount, VERIFICATIONS_PER_COUNTED_MATCH * countLimit);
-    return scoreCount + SCORES_PER_VERIFICATION * verificationCount;
+    return scoreCount
+        + SCORES_PER_VERIFICATION
+            * Math.min(uncertainCount, VERIFICATIONS_PER_COUNTED_MATCH * countLimit);
   }
 
   private boolean needsVisits() {
@@ -215,7 +226,7 @@ final class HitCollector {
   private CountedPart countMatches(PartMatches part) throws IOException {
     DocumentSet possible = part.getPossibleMatches();
     DocumentSet certain = part.getCertainMatches();
-    if (possible.getSize() == certain.getSize() || matchCount >= countLimit) {
+    if (possible.getSize() == certain.getSize() || mayStopCounting()) {
       isCountExact &= possible.getSize() == certain.getSize();
       return new CountedPart(part, possible, certain, DocumentSet.EMPTY, 0);
     }
@@ -226,19 +237,30 @@ final class HitCollector {
         (count = uncertain.listMembers(start, PostingCursor.END, numbers)) > 0;
         start = numbers[count - 1] + 1) {
       for (int index = 0; index < count; index++) {
-        if (matchCount >= countLimit) {
+        if (mayStopCounting()) {
           isCountExact = false;
           return new CountedPart(part, possible, certain, verified.build(), numbers[index]);
         }
         part.seekDocument(numbers[index]);
+        uncertainCount--;
+        verificationCount++;
         if (part.verifyMatch(numbers[index])) {
           verified.addNumber(numbers[index]);
+          verifiedMatchCount++;
           matchCount++;
         }
       }
     }
     DocumentSet matches = DocumentSet.uniteAll(List.of(certain, verified.build()));
     return new CountedPart(part, matches, matches, DocumentSet.EMPTY, 0);
+  }
+
+  private boolean mayStopCounting() {
+    if (matchCount < countLimit || !isCountCheap) {
+      return matchCount >= countLimit;
+    }
+    long expectedCount = matchCount + uncertainCount * verifiedMatchCount / (verificationCount + 1);
+    return uncertainCount > countLimit && expectedCount >= MIN_SURPLUS_FACTOR * countLimit;
   }
 
   private void scanCompetitive(List<CountedPart> countedParts) throws IOException {

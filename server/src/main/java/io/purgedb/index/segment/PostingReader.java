@@ -20,6 +20,10 @@ final class PostingReader implements PostingCursor {
   /** Four gaps of up to this width fit into one read of {@link BitWriter#MAX_WIDTH} bits. */
   private static final int MAX_NARROW_WIDTH = BitWriter.MAX_WIDTH / 4;
 
+  /** The {@link #numbers} of a pass that ends within one call. */
+  private static final ThreadLocal<int[]> THREAD_NUMBERS =
+      ThreadLocal.withInitial(() -> new int[PostingSink.PAGE_LENGTH + 3]);
+
   private final Segment segment;
   private final RegionReader reader;
   private final byte[] lengthCodes;
@@ -53,6 +57,7 @@ final class PostingReader implements PostingCursor {
   private int gapWidth;
   private int gapOffset;
   private int frequencyWidth;
+  private boolean hasGroupSizes;
   private long frequencyBitOffset;
   private int[] numbers = {};
 
@@ -82,10 +87,12 @@ final class PostingReader implements PostingCursor {
   /** The positions of posting {@link #positionIndex} start at {@link #positionBitOffset}. */
   private int positionIndex;
 
-  /** Posting {@link #positionIndex} is the first from this number on. */
-  private int positionNumber;
-
   private long positionBitOffset;
+
+  /** The indexes in {@link #positionPart} of the page's positions, and of their group sizes. */
+  private int positionStart;
+
+  private int groupSizesStart;
 
   PostingReader(Segment segment, RegionReader reader, int minReadBytes) {
     this.segment = segment;
@@ -162,7 +169,8 @@ final class PostingReader implements PostingCursor {
     }
     count = Byte.toUnsignedInt(documentPart[start]) + 1;
     gapWidth = documentPart[start + 1];
-    frequencyWidth = documentPart[start + 2];
+    frequencyWidth = documentPart[start + 2] & ~PostingWriter.GROUP_SIZES_FLAG;
+    hasGroupSizes = frequencyWidth != documentPart[start + 2];
     frequencyBitOffset = (long) Byte.SIZE * (start + PostingWriter.HEADER_BYTES);
     gapOffset = start + PostingWriter.HEADER_BYTES + ((count * frequencyWidth + 7) >>> 3);
     index = 0;
@@ -264,6 +272,7 @@ final class PostingReader implements PostingCursor {
     int lastPage = findPage(endNumber - 1);
     documentLimit = list.getDocumentOffset() + getDocumentEnd(lastPage);
     documentWindow.bytes = RegionWindow.getThreadBuffer();
+    numbers = THREAD_NUMBERS.get();
     for (int next = findPage(startNumber); next <= lastPage; next++) {
       loadPage(next);
       visitor.visitWindow(numbers, count);
@@ -374,12 +383,31 @@ final class PostingReader implements PostingCursor {
       positionPart = list.pageCount() > 0 ? positionWindow.bytes : documentPart;
       positionBitOffset = (long) Byte.SIZE * start;
       positionIndex = 0;
-      positionNumber = bitmapStart;
+      positionStart = start;
+      int length = (int) (getPositionEnd(page) - getPositionEnd(page - 1));
+      groupSizesStart =
+          start
+              + length
+              - (list.pageCount() > 0 ? Integer.BYTES : 0)
+              - (count - 1) / PostingWriter.GROUP_LENGTH * Character.BYTES;
+    }
+    // A merge also seeks the end of the last posting.
+    int group = Math.min(index, count - 1) / PostingWriter.GROUP_LENGTH;
+    if (hasGroupSizes && group > positionIndex / PostingWriter.GROUP_LENGTH) {
+      skipGroups(group);
     }
     positionBitOffset += isDecoded ? countSkippedBits() : countSkippedBitsInBitmap();
     positionIndex = index;
-    positionNumber = currentNumber;
     return positionBitOffset;
+  }
+
+  /** Moves {@link #positionIndex} to the first posting of {@code group}. */
+  private void skipGroups(int group) {
+    positionIndex = group * PostingWriter.GROUP_LENGTH;
+    positionBitOffset = (long) Byte.SIZE * positionStart;
+    for (int earlier = 0; earlier < group; earlier++) {
+      positionBitOffset += Bytes.getChar(positionPart, groupSizesStart + earlier * Character.BYTES);
+    }
   }
 
   /** Returns the size of the positions from {@link #positionIndex} up to the current posting. */
@@ -391,18 +419,19 @@ final class PostingReader implements PostingCursor {
     return bitCount;
   }
 
+  /** It walks backward, because the number of posting {@link #positionIndex} is unknown. */
   private long countSkippedBitsInBitmap() {
     long bitCount = 0;
-    int position = positionIndex;
-    for (int start = positionNumber; position < index; start = (start | 63) + 1) {
-      int base = start & -Long.SIZE;
-      long word = words[(start - bitmapStart) >>> 6] & -1L << start;
-      word &= currentNumber - base < Long.SIZE ? ~(-1L << currentNumber) : -1;
-      for (; word != 0; word &= word - 1) {
-        bitCount +=
-            (long) readFrequency(position++)
-                * getPositionWidth(base + Long.numberOfTrailingZeros(word));
+    int wordIndex = (currentNumber - bitmapStart) >>> 6;
+    long word = words[wordIndex] & ~(-1L << currentNumber);
+    for (int position = index - 1; position >= positionIndex; position--) {
+      while (word == 0) {
+        word = words[--wordIndex];
       }
+      int bit = Long.SIZE - 1 - Long.numberOfLeadingZeros(word);
+      word ^= 1L << bit;
+      bitCount +=
+          (long) readFrequency(position) * getPositionWidth(bitmapStart + (wordIndex << 6) + bit);
     }
     return bitCount;
   }
@@ -441,7 +470,8 @@ final class PostingReader implements PostingCursor {
    * {@code endNumber}, and returns the new number at which it stopped. It skips dropped documents.
    * {@code sink} may be null if {@code endNumber} is 0.
    */
-  int copyPostings(int[] newNumbers, int endNumber, @Nullable PostingSink sink) throws IOException {
+  int copyPostings(Renumbering newNumbers, int endNumber, @Nullable PostingSink sink)
+      throws IOException {
     while (true) {
       if (page < 0 || index == count) {
         if (page + 1 == pageCount) {
@@ -452,7 +482,7 @@ final class PostingReader implements PostingCursor {
           decodeWords();
         }
       }
-      int newNumber = newNumbers[numbers[index]];
+      int newNumber = newNumbers.getNewNumber(numbers[index]);
       if (newNumber == END) {
         index++;
       } else if (newNumber < endNumber) {
@@ -464,26 +494,25 @@ final class PostingReader implements PostingCursor {
   }
 
   /** Copies consecutive postings, whose positions are one range of bits. */
-  private void copyRun(int[] newNumbers, int endNumber, PostingSink sink) throws IOException {
+  private void copyRun(Renumbering newNumbers, int endNumber, PostingSink sink) throws IOException {
     boolean hasPositions = list.positionBytes() > 0;
     long startOffset = hasPositions ? seekPositions() : 0;
-    long endOffset = startOffset;
     int[] targetNumbers = sink.numbers;
-    int[] targetFrequencies = sink.frequencies;
     int target = sink.count;
-    int position = index;
-    int endPosition = Math.min(count, position + PostingSink.PAGE_LENGTH - target);
-    for (; position < endPosition && newNumbers[numbers[position]] < endNumber; position++) {
-      int frequency = readFrequency(position);
-      targetNumbers[target] = newNumbers[numbers[position]];
-      targetFrequencies[target++] = frequency;
-      endOffset += hasPositions ? (long) frequency * getPositionWidth(numbers[position]) : 0;
+    int maxLength = Math.min(count - index, PostingSink.PAGE_LENGTH - target);
+    int length = 0;
+    for (int newNumber;
+        length < maxLength
+            && (newNumber = newNumbers.getNewNumber(numbers[index + length])) < endNumber;
+        length++) {
+      targetNumbers[target + length] = newNumber;
     }
-    index = position;
-    positionIndex = position;
-    positionBitOffset = endOffset;
-    sink.count = target;
-    sink.positions.copyBits(positionPart, startOffset, hasPositions ? endOffset : startOffset);
+    decodeFrequencies(sink.frequencies, target, length);
+    sink.count += length;
+    index += length;
+    if (hasPositions) {
+      sink.positions.copyBits(positionPart, startOffset, seekPositions());
+    }
     sink.finishPostings();
   }
 }

@@ -2,6 +2,7 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.postings.BitWriter;
 import io.purgedb.index.postings.ByteBuilder;
+import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.LengthCodes;
 import io.purgedb.index.postings.PostingSink;
 import io.purgedb.index.postings.Shares;
@@ -15,7 +16,9 @@ import java.io.IOException;
  * <pre>
  * documents  the count - 1, the gap width and the frequency width (1 byte each); each frequency
  *            - 1; from the next byte each gap - 1, unless the list is dense
- * positions  those of each posting, with the position width of its document; none in some lists
+ * positions  those of each posting, with the position width of its document; none in some lists.
+ *            If the frequency width has {@link #GROUP_SIZES_FLAG}, then from the next byte the
+ *            bits (2 bytes) that each group of 32 postings but the last takes there
  * </pre>
  *
  * A term's entry has, in LEB128 numbers, the page count, the length of the document parts and that
@@ -26,6 +29,11 @@ import java.io.IOException;
  */
 final class PostingWriter extends PostingSink {
   static final int HEADER_BYTES = 3;
+
+  /** Without group sizes, finding positions reads the length of each earlier document of a page. */
+  static final int GROUP_SIZES_FLAG = 0x40;
+
+  static final int GROUP_LENGTH = 32;
 
   /**
    * A list of several pages is dense if it has one in this many documents. Its bitmap then takes up
@@ -83,13 +91,37 @@ final class PostingWriter extends PostingSink {
     return Float.intBitsToFloat(maxBits);
   }
 
+  /** Returns false if the page has no positions, one group, or a group that is too large. */
+  private boolean tryAppendGroupSizes() {
+    ByteBuilder part = positions.finishByte();
+    int groupCount = (count - 1) / GROUP_LENGTH;
+    if (part.size == 0 || groupCount == 0) {
+      return false;
+    }
+    byte[] bytes = part.reserve(groupCount * Character.BYTES);
+    for (int group = 0; group < groupCount; group++) {
+      long bitCount = 0;
+      for (int index = group * GROUP_LENGTH; index < (group + 1) * GROUP_LENGTH; index++) {
+        bitCount +=
+            (long) frequencies[index] * LengthCodes.getPositionWidth(lengthCodes[numbers[index]]);
+      }
+      if (bitCount > Character.MAX_VALUE) {
+        return false;
+      }
+      Bytes.setChar(bytes, part.size + group * Character.BYTES, (char) bitCount);
+    }
+    part.size += groupCount * Character.BYTES;
+    return true;
+  }
+
   private void appendPageHead() {
+    int flag = tryAppendGroupSizes() ? GROUP_SIZES_FLAG : 0;
     int frequencyBits = 0;
     for (int index = 0; index < count; index++) {
       frequencyBits |= --frequencies[index];
     }
     int frequencyWidth = BitWriter.getWidth(frequencyBits);
-    pageHeads.appendBits((count - 1) | frequencyWidth << 16, HEADER_BYTES * Byte.SIZE);
+    pageHeads.appendBits((count - 1) | (frequencyWidth | flag) << 16, HEADER_BYTES * Byte.SIZE);
     pageHeads.appendAll(frequencies, frequencyWidth == 0 ? 0 : count, frequencyWidth);
     pageHeads.finishByte();
     listNumbers.addElements(listNumbers.size(), numbers, 0, count);
@@ -149,7 +181,9 @@ final class PostingWriter extends PostingSink {
     ByteBuilder documentParts = documents.finishByte();
     for (int page = 0, headOffset = 0, startIndex = 0; page < pageCount; page++) {
       int postingCount = Byte.toUnsignedInt(heads[headOffset]) + 1;
-      int headLength = HEADER_BYTES + Math.ceilDiv(postingCount * heads[headOffset + 2], Byte.SIZE);
+      int headLength =
+          HEADER_BYTES
+              + Math.ceilDiv(postingCount * (heads[headOffset + 2] & ~GROUP_SIZES_FLAG), Byte.SIZE);
       int offset = documentParts.size;
       documentParts.append(heads, headOffset, headLength);
       if (!isDense) {

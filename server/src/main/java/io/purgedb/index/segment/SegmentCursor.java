@@ -35,6 +35,9 @@ public final class SegmentCursor extends TermIterator implements TermMatcher.Sor
   /** Is empty unless this cursor serves {@link Segment#iterateTerms}. */
   private final int[] newNumbers;
 
+  /** The same for the postings of a text index. */
+  private final Renumbering renumbering;
+
   private final @Nullable PostingReader copiedPostings;
 
   /** By the stored number of a word, the argument of {@link #assignPairCode}, if any. */
@@ -44,6 +47,7 @@ public final class SegmentCursor extends TermIterator implements TermMatcher.Sor
     this.segment = segment;
     this.reader = reader;
     this.newNumbers = NO_NUMBERS;
+    this.renumbering = Renumbering.EMPTY;
     this.copiedPostings = null;
   }
 
@@ -51,6 +55,7 @@ public final class SegmentCursor extends TermIterator implements TermMatcher.Sor
     this.segment = segment;
     this.reader = new RegionReader.Sequential(RegionReader.BLOCKING);
     this.newNumbers = newNumbers;
+    this.renumbering = segment.hasPositions ? new Renumbering(newNumbers) : Renumbering.EMPTY;
     this.copiedPostings =
         segment.hasPositions
             ? new PostingReader(segment, RegionReader.BLOCKING, RegionWindow.MAX_READ_BYTES)
@@ -113,7 +118,7 @@ public final class SegmentCursor extends TermIterator implements TermMatcher.Sor
     if (copiedPostings != null) {
       StoredPostings.Entry entry = getListEntry();
       copiedPostings.openList(entry, entry.readTable(segment, RegionReader.BLOCKING), null, true);
-      nextNumber = copiedPostings.copyPostings(newNumbers, 0, null);
+      nextNumber = copiedPostings.copyPostings(renumbering, 0, null);
     } else if (newNumbers.length > 0) {
       nextNumber = newNumbers[termIndex];
     }
@@ -194,7 +199,7 @@ public final class SegmentCursor extends TermIterator implements TermMatcher.Sor
     if (copiedPostings == null) {
       super.copyPostings(endNumber, sink);
     } else {
-      nextNumber = copiedPostings.copyPostings(newNumbers, endNumber, sink);
+      nextNumber = copiedPostings.copyPostings(renumbering, endNumber, sink);
     }
   }
 

@@ -51,12 +51,9 @@ final class StoredPostings implements TermPostings {
           : null;
     }
 
-    long getBitmapOffset() {
-      return getTableOffset() + getTableBytes();
-    }
-
     StoredBitmap openBitmap(Segment segment, RegionWindow window, int endNumber) {
-      return new StoredBitmap(window, getBitmapOffset(), segment.documentCount, endNumber);
+      return new StoredBitmap(
+          window, getTableOffset() + getTableBytes(), segment.documentCount, endNumber);
     }
   }
 
@@ -95,6 +92,11 @@ final class StoredPostings implements TermPostings {
   /** With a probe for this many chunks, a bitmap is read in large windows. */
   private static final int CHUNKS_PER_PROBE = 8;
 
+  /**
+   * A list with more than one in this many documents is cached as a bitmap, even if it has gaps.
+   */
+  private static final int CACHED_BITMAP_DIVISOR = 64;
+
   /** Reading this many words of a cached bitmap costs as much as decoding a posting. */
   private static final int WORDS_PER_POSTING = 2;
 
@@ -108,7 +110,7 @@ final class StoredPostings implements TermPostings {
 
   private @Nullable PageTable table;
 
-  /** The bitmap of a dense list, once the cache has had it. */
+  /** The numbers as a bitmap, once the cache has had it. */
   private long @Nullable [] words;
 
   StoredPostings(Segment segment, SegmentReader reader, Entry entry, int pairCode) {
@@ -193,22 +195,33 @@ final class StoredPostings implements TermPostings {
   }
 
   /**
-   * Returns the bitmap of a dense list if it is cached or worth caching, for a pass that would read
-   * the bits of {@code rangeLength} documents.
+   * Returns the numbers as a bitmap if that is cached or worth caching, for a pass that would read
+   * those of {@code rangeLength} documents.
    */
   private long @Nullable [] findWords(int rangeLength) throws IOException {
-    if (words != null || !entry.summary.isDense) {
+    int documentCount = segment.documentCount;
+    if (words != null || entry.summary.postingCount <= documentCount / CACHED_BITMAP_DIVISOR) {
       return words;
     }
-    long offset = entry.getBitmapOffset();
-    words = segment.cache.findWords(offset);
-    int wordCount = Bitmaps.getWordCount(segment.documentCount);
+    // No other range starts within the document parts.
+    long key = entry.getDocumentOffset() + 1;
+    words = segment.cache.findWords(key);
+    int wordCount = Bitmaps.getWordCount(documentCount);
+    long storedBytes = entry.summary.isDense ? documentCount / Byte.SIZE : entry.documentBytes;
     if (words == null
-        && segment.cache.recordMiss(offset, wordCount * Long.BYTES, rangeLength / Byte.SIZE)) {
+        && segment.cache.recordMiss(
+            key, wordCount * Long.BYTES, storedBytes * rangeLength / documentCount)) {
       long[] bitmap = new long[wordCount];
-      openBitmap(segment.documentCount, RegionWindow.MAX_READ_BYTES)
-          .readWords(0, bitmap, wordCount);
-      segment.cache.addWords(offset, bitmap);
+      if (entry.summary.isDense) {
+        openBitmap(documentCount, RegionWindow.MAX_READ_BYTES).readWords(0, bitmap, wordCount);
+      } else {
+        visitPages(
+            0,
+            documentCount,
+            true,
+            (numbers, count) -> Bitmaps.setBits(bitmap, numbers, 0, count, 0));
+      }
+      segment.cache.addWords(key, bitmap);
       words = bitmap;
     }
     return words;
@@ -307,7 +320,7 @@ final class StoredPostings implements TermPostings {
   public PostingCursor openCursor() throws IOException {
     findContent(0);
     PostingReader postings = openReader(readTable(), content, 0);
-    long[] bitmap = findWords(0);
+    long[] bitmap = entry.summary.isDense ? findWords(0) : null;
     if (bitmap != null) {
       postings.replaceBitmap(BitmapSource.wrapWords(bitmap));
     }

@@ -53,6 +53,7 @@ class PostingListTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final int[][] frequencies = new int[SHARE_DIVISORS.length][DOCUMENT_COUNT];
+  private final int[][] firstPositions = new int[SHARE_DIVISORS.length][DOCUMENT_COUNT];
   private FileHandle file;
   private Segment segment;
 
@@ -84,10 +85,15 @@ class PostingListTest {
   }
 
   private Document drawDocument(int number) {
-    StringBuilder text = new StringBuilder("filler ".repeat(random.nextInt(12)));
+    int position = random.nextInt(12);
+    StringBuilder text = new StringBuilder("filler ".repeat(position));
     for (int word = 0; word < SHARE_DIVISORS.length; word++) {
       if (random.nextInt(SHARE_DIVISORS[word]) == 0) {
         frequencies[word][number] = 1 + Integer.numberOfTrailingZeros(random.nextInt() | 1 << 9);
+        // The positions of this posting exceed what the size of its group can hold.
+        frequencies[word][number] += word == 0 && number == 1100 ? 6000 : 0;
+        firstPositions[word][number] = position;
+        position += frequencies[word][number];
         text.append(("w" + word + " ").repeat(frequencies[word][number]));
       }
     }
@@ -172,6 +178,24 @@ class PostingListTest {
         IntArrayList found = new IntArrayList();
         intersection.finishSet().visitMembers(found::add);
         assertThat(found.toIntArray()).as("round %d", round).isEqualTo(members);
+      }
+    }
+  }
+
+  @Test
+  void positionsAreExactAfterSkipsOfEveryLength() throws IOException {
+    IntArrayList positions = new IntArrayList();
+    for (int word = 0; word < SHARE_DIVISORS.length; word++) {
+      for (int maxSkip = 1; maxSkip < 10_000; maxSkip *= 4) {
+        PostingCursor cursor = findList(word, 0).openCursor();
+        for (int number = cursor.advanceTo(random.nextInt(maxSkip));
+            number != PostingCursor.END;
+            number = cursor.advanceTo(number + 1 + random.nextInt(maxSkip))) {
+          cursor.readPositions(positions);
+          int start = firstPositions[word][number];
+          assertThat(positions.toIntArray())
+              .isEqualTo(IntStream.range(start, start + frequencies[word][number]).toArray());
+        }
       }
     }
   }
