@@ -76,8 +76,13 @@ final class TaskQueue {
     getNode(assignment.nodeId).runningCount--;
   }
 
-  /** The node has no capacity for the task, so it gets no more than it still runs. */
+  /** The slots of the node are occupied, for example by attempts whose leases have yet to expire. */
   void recordRefusal(Assignment assignment, long nowNanos) {
+    returnTask(assignment, nowNanos);
+  }
+
+  /** The node has no memory for the task, so it gets no more at once than it still runs. */
+  void recordMemoryShortage(Assignment assignment, long nowNanos) {
     NodeState node = returnTask(assignment, nowNanos);
     node.slotCount = Math.max(1, node.runningCount);
   }

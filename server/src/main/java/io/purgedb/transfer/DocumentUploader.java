@@ -1,5 +1,6 @@
 package io.purgedb.transfer;
 
+import io.purgedb.model.DocumentSizes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.Chunks;
@@ -33,12 +34,18 @@ public final class DocumentUploader implements FrameSink {
       Map<Long, Chunks.Hash> hashesByFormerId,
       List<CompletableFuture<?>> requests) {}
 
+  private record PendingRequest(CompletableFuture<?> result, long sizeBytes) {}
+
+  /** Larger requests reduce the number in flight, which bounds the memory of an upload. */
+  private static final long MEAN_REQUEST_BYTES = 1 << 20;
+
   private final RestoreSink sink;
   private final ShardSplit split;
   private final int maxRequestCount;
   private final LongConsumer progressListener;
   private final Map<DocumentKey, ChunkUploads> uploadsByOwner = new HashMap<>();
-  private final ArrayDeque<CompletableFuture<?>> requests = new ArrayDeque<>();
+  private final ArrayDeque<PendingRequest> requests = new ArrayDeque<>();
+private long pendingBytes;
   private long entryCount;
 
   /** {@code progressListener} receives the number of entries of each request. */
@@ -55,7 +62,7 @@ public final class DocumentUploader implements FrameSink {
     waitForRequests(maxRequestCount - 1);
     switch (frame) {
       case TransferFrame.States(List<Document> states) -> {
-        requests.add(storeDocuments(split.convertStates(states)));
+        addRequest(storeDocuments(split.convertStates(states)), states.stream().mapToLong(DocumentSizes::estimateEncodedBytes).sum());
         addEntries(states.size());
       }
       case TransferFrame.OwnerStart(Document owner) -> beginOwner(owner);
@@ -74,16 +81,23 @@ public final class DocumentUploader implements FrameSink {
   }
 
   private void waitForRequests(int remainingCount) throws IOException, InterruptedException {
-    while (requests.size() > remainingCount) {
-      sink.getWaiter().waitForResult(requests.remove());
+    while (requests.size() > remainingCount || pendingBytes > maxRequestCount * MEAN_REQUEST_BYTES) {
+      PendingRequest oldest = requests.remove();
+      sink.getWaiter().waitForResult(oldest.result);
+      pendingBytes -= oldest.sizeBytes;
     }
+  }
+
+  private void addRequest(CompletableFuture<?> result, long sizeBytes) {
+    requests.add(new PendingRequest(result, sizeBytes));
+    pendingBytes += sizeBytes;
   }
 
   private void beginOwner(Document owner) {
     Document converted = split.convertState(owner).getFirst();
     CompletableFuture<LongSet> neededIds =
         sink.findNeededChunks(converted).thenApply(LongOpenHashSet::new);
-    requests.add(neededIds);
+    addRequest(neededIds, DocumentSizes.estimateEncodedBytes(owner));
     uploadsByOwner.put(
         owner.key(),
         new ChunkUploads(converted.key(), neededIds, new HashMap<>(), new ArrayList<>()));
@@ -104,7 +118,7 @@ public final class DocumentUploader implements FrameSink {
                         ? sink.storeChunk(uploads.ownerKey(), bytes)
                         : completedFuture(null));
     uploads.requests().add(request);
-    requests.add(request);
+addRequest(request, bytes.length);
   }
 
   private void endOwner(Document owner) {
@@ -114,8 +128,7 @@ public final class DocumentUploader implements FrameSink {
             ? owner
             : ShardSplit.replaceChunkHashes(
                 split.convertState(owner).getFirst(), uploads.hashesByFormerId());
-    requests.add(
-        Futures.awaitAll(uploads.requests()).thenCompose(_ -> storeDocuments(List.of(converted))));
+    addRequest(Futures.awaitAll(uploads.requests()).thenCompose(_ -> storeDocuments(List.of(converted))), DocumentSizes.estimateEncodedBytes(owner));
     addEntries(1);
   }
 

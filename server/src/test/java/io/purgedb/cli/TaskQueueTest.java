@@ -46,15 +46,25 @@ final class TaskQueueTest {
   }
 
   @Test
-  void busyNodeGetsNoMoreTasksThanItStillRuns() {
+  void nodeWithoutMemoryGetsNoMoreTasksThanItStillRuns() {
     TaskQueue queue =
         new TaskQueue(new TaskProtocol.Plan(Collections.nCopies(6, List.of(0)), 3), 6);
     List<Assignment> running = queue.assignTasks(0);
 
-    queue.recordRefusal(running.get(2), 0);
+    queue.recordMemoryShortage(running.get(2), 0);
     assertThat(queue.assignTasks(10 * SECOND_NANOS)).isEmpty();
     queue.recordSuccess(running.get(0));
 
     assertThat(queue.assignTasks(10 * SECOND_NANOS)).containsExactly(running.get(2));
+  }
+
+  @Test
+  void busyNodeGetsAllItsSlotsAgainAfterAPause() {
+    TaskQueue queue = new TaskQueue(new TaskProtocol.Plan(Collections.nCopies(6, List.of(0)), 3), 6);
+
+    queue.assignTasks(0).forEach(assignment -> queue.recordRefusal(assignment, 0));
+
+    assertThat(queue.assignTasks(0)).isEmpty();
+    assertThat(queue.assignTasks(10 * SECOND_NANOS)).hasSize(3);
   }
 }

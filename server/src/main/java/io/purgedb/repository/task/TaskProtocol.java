@@ -6,8 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The JSON messages between a command and the nodes that run its tasks. */
 public final class TaskProtocol {
-  /** A node refuses a task with this status while its other tasks occupy the memory. */
+  /** A node refuses a task with this status while its other tasks occupy its slots or its memory. */
   public static final int BUSY_STATUS = 429;
+
+  /** The error of a task that has ended because the tables of other tasks occupy the memory. */
+  public static final String MEMORY_ERROR = "task_memory_occupied";
 
   /**
    * The nodes that can run the tasks of a database.
@@ -30,7 +33,7 @@ public final class TaskProtocol {
   public record Start(RepositoryAddress repository, ShardTask<?> task) {}
 
   /** Another attempt may succeed if {@code status} is 503 or {@link #BUSY_STATUS}. */
-  public record Failure(int status, String message) {}
+  public record Failure(int status, String error, String message) {}
 
   /** A running task has neither {@code result} nor {@code failure}. */
   public record Status(long progressCount, @Nullable Object result, @Nullable Failure failure) {}
