@@ -18,6 +18,8 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonFactory;
@@ -35,15 +37,31 @@ final class ApiClient implements AutoCloseable {
           JsonFactory.builder().streamReadConstraints(JsonTrees.UNLIMITED_LENGTHS).build());
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(10);
+  static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(10);
   private static final int MAX_ERROR_BYTES = 64 << 10;
 
-  private final URI baseUri;
+  private final List<URI> baseUris;
+  private final Duration responseTimeout;
+  private final AtomicInteger uriIndex = new AtomicInteger();
   private final String authorization;
   private final HttpClient client;
 
   ApiClient(URI baseUri, String user, String password, SSLContext tlsContext) {
-    this.baseUri = baseUri;
+    this(List.of(baseUri), RESPONSE_TIMEOUT, user, password, tlsContext);
+  }
+
+  /**
+   * A request without a response is sent to the next of {@code baseUris}, so with several it must
+   * be idempotent.
+   */
+  ApiClient(
+      List<URI> baseUris,
+      Duration responseTimeout,
+      String user,
+      String password,
+      SSLContext tlsContext) {
+    this.baseUris = baseUris;
+    this.responseTimeout = responseTimeout;
     client =
         HttpClients.createBuilder().connectTimeout(CONNECT_TIMEOUT).sslContext(tlsContext).build();
     this.authorization = HttpClients.formatAuthorization(user, password);
@@ -75,9 +93,24 @@ final class ApiClient implements AutoCloseable {
   /** Sends a request with a JSON content type, and returns the response body. Close it. */
   InputStream openStream(String method, String path, BodyPublisher body)
       throws IOException, InterruptedException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      int index = uriIndex.get();
+      try {
+        return openStream(baseUris.get(index), method, path, body);
+      } catch (IOException failure) {
+        if (failure instanceof ApiException || attemptCount == baseUris.size()) {
+          throw failure;
+        }
+        uriIndex.compareAndSet(index, (index + 1) % baseUris.size());
+      }
+    }
+  }
+
+  private InputStream openStream(URI baseUri, String method, String path, BodyPublisher body)
+      throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(baseUri + path))
-            .timeout(RESPONSE_TIMEOUT)
+            .timeout(responseTimeout)
             .header("Authorization", authorization)
             .header("Accept", "application/json")
             .header("Content-Type", "application/json")
@@ -96,7 +129,7 @@ final class ApiClient implements AutoCloseable {
     }
     if (response.statusCode() >= 300) {
       try (InputStream stream = response.body()) {
-        throw createError(response.statusCode(), stream.readNBytes(MAX_ERROR_BYTES));
+        throw createError(baseUri, response.statusCode(), stream.readNBytes(MAX_ERROR_BYTES));
       }
     }
     return response.body();
@@ -111,11 +144,12 @@ final class ApiClient implements AutoCloseable {
     try (body) {
       return MAPPER.readValue(body.readAllBytes(), JsonNode.class);
     } catch (JacksonException invalidJson) {
-      throw new IOException("the response of " + baseUri + " is not JSON", invalidJson);
+      throw new IOException(
+          "the response of " + baseUris.get(uriIndex.get()) + " is not JSON", invalidJson);
     }
   }
 
-  private ApiException createError(int status, byte[] body) {
+  private static ApiException createError(URI baseUri, int status, byte[] body) {
     String message = baseUri + " answered " + status;
     try {
       JsonNode error = Json.parse(body);

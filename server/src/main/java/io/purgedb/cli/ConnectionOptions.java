@@ -6,6 +6,9 @@ import io.purgedb.node.SecretFiles;
 import java.io.File;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -48,17 +51,19 @@ final class ConnectionOptions {
 
   @Nullable String password = findVariable(PASSWORD_VARIABLE);
 
+  /** Further nodes of the cluster, for a command whose requests are all idempotent. */
+  List<URI> fallbackUris = List.of();
+
   /** Returns a client for the node, or throws a {@link ConfigException} that names the option. */
   ApiClient createClient() {
-    return createClient("--url", url);
+    return createClient(listUris(), ApiClient.RESPONSE_TIMEOUT);
   }
 
-  /**
-   * Returns a client with the same credentials for {@code nodeUrl}, the value of {@code
-   * optionName}.
-   */
-  ApiClient createClient(String optionName, String nodeUrl) {
-    URI baseUri = parseUrl(optionName, nodeUrl);
+  List<URI> listUris() {
+    return Stream.concat(Stream.of(parseUrl("--url", url)), fallbackUris.stream()).toList();
+  }
+
+  ApiClient createClient(List<URI> baseUris, Duration responseTimeout) {
     if (passwordFile != null) {
       password = SecretFiles.readSecret("--password-file", passwordFile);
     }
@@ -66,7 +71,11 @@ final class ConnectionOptions {
       throw new ConfigException("set " + PASSWORD_VARIABLE + " to the password of user " + user);
     }
     return new ApiClient(
-        baseUri, user, password, HttpClients.createTlsContext("--ca-file", caFile));
+        baseUris,
+        responseTimeout,
+        user,
+        password,
+        HttpClients.createTlsContext("--ca-file", caFile));
   }
 
   /** Returns the value of an environment variable, or null if it is unset or empty. */
@@ -75,7 +84,7 @@ final class ConnectionOptions {
     return value == null || value.isEmpty() ? null : value;
   }
 
-  private static URI parseUrl(String optionName, String url) {
+  static URI parseUrl(String optionName, String url) {
     // The message omits the value, which may hold a password.
     if (url.matches("https?://[^/?#@\\s]+(/[^?#@\\s]*)?")) {
       try {

@@ -109,11 +109,12 @@ final class NodeTaskRunner implements ShardTaskRunner {
             .formatted(
                 outcome.assignment.tableIndex(), outcome.assignment.nodeId(), failure.getMessage());
     int status = failure instanceof ApiException error ? error.getStatus() : 0;
-    if (failure instanceof ApiException error && error.getError().equals(TaskProtocol.MEMORY_ERROR)) {
-queue.recordMemoryShortage(outcome.assignment, System.nanoTime());
-} else if (status == TaskProtocol.BUSY_STATUS) {
-queue.recordRefusal(outcome.assignment, System.nanoTime());
-} else if (status != 503 || !queue.recordFailure(outcome.assignment, System.nanoTime())) {
+    if (failure instanceof ApiException error
+        && error.getError().equals(TaskProtocol.MEMORY_ERROR)) {
+      queue.recordMemoryShortage(outcome.assignment, System.nanoTime());
+    } else if (status == TaskProtocol.BUSY_STATUS) {
+      queue.recordRefusal(outcome.assignment, System.nanoTime());
+    } else if (status != 503 || !queue.recordFailure(outcome.assignment, System.nanoTime())) {
       throw new IOException(message, failure);
     } else if (hasProgress) {
       System.err.println("Repeating a task, because " + message);
@@ -143,7 +144,8 @@ queue.recordRefusal(outcome.assignment, System.nanoTime());
       failedPollCount = 0;
       progressListener.accept(status.progressCount());
       if (status.failure() != null) {
-        throw new ApiException(status.failure().status(), status.failure().error(), status.failure().message());
+        throw new ApiException(
+            status.failure().status(), status.failure().error(), status.failure().message());
       }
       if (status.result() != null) {
         return status.result();
@@ -151,7 +153,7 @@ queue.recordRefusal(outcome.assignment, System.nanoTime());
     }
   }
 
-  /** Continues through the next client while a node gives no response. */
+  /** The next client takes over after any failure, because a node that answers may be cut off. */
   private byte[] sendRequest(String method, String query, byte[] body)
       throws IOException, InterruptedException {
     return Retries.callWithRetries(

@@ -82,6 +82,7 @@ final class RepositoryBackupCommand implements Callable<Integer> {
             keepPath == null ? Set.of() : RestoreReport.readIds(keepPath),
             dropsUnresolved,
             discardsForeignPurges);
+    taskOptions.addNodes(connection);
     try (ShardTaskOptions tasks = taskOptions;
         ApiClient client = connection.createClient();
         ObjectStore store = options.openStore();

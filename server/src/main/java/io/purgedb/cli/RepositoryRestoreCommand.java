@@ -48,6 +48,7 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    taskOptions.addNodes(upload.connection);
     try (ShardTaskOptions tasks = taskOptions;
         ObjectStore store = options.openStore();
         Repository repository = Repository.open(store, options.keyDirectories)) {

@@ -5,7 +5,10 @@ import io.purgedb.repository.BucketCredentials;
 import io.purgedb.repository.Repository;
 import io.purgedb.repository.task.TaskProtocol;
 import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -30,20 +33,50 @@ final class ShardTaskOptions implements AutoCloseable {
       description = "The HTTP addresses of further nodes, which share the requests with --url.")
   List<String> nodeUrls = new ArrayList<>();
 
+  /**
+   * A poll takes about a second, and the tasks end if one node delays the polls for their lease.
+   */
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(15);
+
   private final List<ApiClient> clients = new ArrayList<>();
 
+  /** Makes the nodes of {@code --node-url} that answer the fallbacks of {@code connection}. */
+  void addNodes(ConnectionOptions connection) throws IOException, InterruptedException {
+    List<URI> uris = new ArrayList<>();
+    for (String url : nodeUrls) {
+      URI uri = ConnectionOptions.parseUrl("--node-url", url);
+      try (ApiClient first = connection.createClient();
+          ApiClient other = connection.createClient(List.of(uri), POLL_TIMEOUT)) {
+        String expectedId = readClusterId(first);
+        String clusterId;
+        try {
+          clusterId = readClusterId(other);
+        } catch (IOException failure) {
+          System.err.println("Warning: --node-url is not used: " + failure.getMessage());
+          continue;
+        }
+        // Another cluster may have a database with the same name and id.
+        if (!clusterId.equals(expectedId)) {
+          throw new ConfigException(
+              "--node-url %s belongs to another cluster than %s".formatted(url, connection.url));
+        }
+        NodeVersion.checkVersion(other);
+        uris.add(uri);
+      }
+    }
+    connection.fallbackUris = uris;
+  }
+
+  /** Call it after {@link #addNodes}. */
   ShardTaskRunner openRunner(
       ConnectionOptions connection, RepositoryOptions options, Repository repository)
-      throws IOException, InterruptedException {
-    clients.add(connection.createClient());
-    for (String url : nodeUrls) {
-      clients.add(connection.createClient("--node-url", url));
-      // Another cluster may have a database with the same name and id.
-      if (!readClusterId(clients.getLast()).equals(readClusterId(clients.getFirst()))) {
-        throw new ConfigException(
-            "--node-url %s belongs to another cluster than %s".formatted(url, connection.url));
-      }
-      NodeVersion.checkVersion(clients.getLast());
+      throws IOException {
+    List<URI> uris = new ArrayList<>(connection.listUris());
+    for (int index = 0; index < uris.size(); index++) {
+      clients.add(
+          connection.createClient(
+              List.copyOf(uris), runsOnNodes ? POLL_TIMEOUT : ApiClient.RESPONSE_TIMEOUT));
+      Collections.rotate(uris, -1);
     }
     if (!runsOnNodes) {
       return new CommandTaskRunner(repository.getObjects(), clients);

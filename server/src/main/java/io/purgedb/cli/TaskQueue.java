@@ -76,7 +76,9 @@ final class TaskQueue {
     getNode(assignment.nodeId).runningCount--;
   }
 
-  /** The slots of the node are occupied, for example by attempts whose leases have yet to expire. */
+  /**
+   * The slots of the node are occupied, for example by attempts whose leases have yet to expire.
+   */
   void recordRefusal(Assignment assignment, long nowNanos) {
     returnTask(assignment, nowNanos);
   }

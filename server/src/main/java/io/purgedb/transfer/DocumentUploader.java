@@ -1,11 +1,11 @@
 package io.purgedb.transfer;
 
-import io.purgedb.model.DocumentSizes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.ShardSplit;
 import io.purgedb.runtime.Futures;
@@ -45,7 +45,7 @@ public final class DocumentUploader implements FrameSink {
   private final LongConsumer progressListener;
   private final Map<DocumentKey, ChunkUploads> uploadsByOwner = new HashMap<>();
   private final ArrayDeque<PendingRequest> requests = new ArrayDeque<>();
-private long pendingBytes;
+  private long pendingBytes;
   private long entryCount;
 
   /** {@code progressListener} receives the number of entries of each request. */
@@ -62,7 +62,9 @@ private long pendingBytes;
     waitForRequests(maxRequestCount - 1);
     switch (frame) {
       case TransferFrame.States(List<Document> states) -> {
-        addRequest(storeDocuments(split.convertStates(states)), states.stream().mapToLong(DocumentSizes::estimateEncodedBytes).sum());
+        addRequest(
+            storeDocuments(split.convertStates(states)),
+            states.stream().mapToLong(DocumentSizes::estimateEncodedBytes).sum());
         addEntries(states.size());
       }
       case TransferFrame.OwnerStart(Document owner) -> beginOwner(owner);
@@ -81,7 +83,8 @@ private long pendingBytes;
   }
 
   private void waitForRequests(int remainingCount) throws IOException, InterruptedException {
-    while (requests.size() > remainingCount || pendingBytes > maxRequestCount * MEAN_REQUEST_BYTES) {
+    while (requests.size() > remainingCount
+        || pendingBytes > maxRequestCount * MEAN_REQUEST_BYTES) {
       PendingRequest oldest = requests.remove();
       sink.getWaiter().waitForResult(oldest.result);
       pendingBytes -= oldest.sizeBytes;
@@ -118,7 +121,7 @@ private long pendingBytes;
                         ? sink.storeChunk(uploads.ownerKey(), bytes)
                         : completedFuture(null));
     uploads.requests().add(request);
-addRequest(request, bytes.length);
+    addRequest(request, bytes.length);
   }
 
   private void endOwner(Document owner) {
@@ -128,7 +131,9 @@ addRequest(request, bytes.length);
             ? owner
             : ShardSplit.replaceChunkHashes(
                 split.convertState(owner).getFirst(), uploads.hashesByFormerId());
-    addRequest(Futures.awaitAll(uploads.requests()).thenCompose(_ -> storeDocuments(List.of(converted))), DocumentSizes.estimateEncodedBytes(owner));
+    addRequest(
+        Futures.awaitAll(uploads.requests()).thenCompose(_ -> storeDocuments(List.of(converted))),
+        DocumentSizes.estimateEncodedBytes(owner));
     addEntries(1);
   }
 

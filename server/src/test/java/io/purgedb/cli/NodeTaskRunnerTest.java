@@ -123,6 +123,6 @@ final class NodeTaskRunnerTest {
   }
 
   private static TaskProtocol.Status createFailed(int status) {
-    return new TaskProtocol.Status(0, null, new TaskProtocol.Failure(status, "",  "the cause"));
+    return new TaskProtocol.Status(0, null, new TaskProtocol.Failure(status, "", "the cause"));
   }
 }

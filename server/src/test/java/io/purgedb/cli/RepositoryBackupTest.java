@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -409,5 +410,30 @@ final class RepositoryBackupTest extends RepositoryTestBase {
     byte[] bytes = Files.readAllBytes(path);
     bytes[bytes.length / 2] ^= 1;
     Files.write(path, bytes);
+  }
+
+  @Test
+  void backupContinuesThroughTheNextUrlAndRefusesAnotherCluster() throws Exception {
+    node.saveDocument("a", "first");
+    try (MockBackupNode other = new MockBackupNode()) {
+      other.saveDocument("a", "first");
+      Consumer<RepositoryBackupCommand> addOther =
+          command -> command.taskOptions.nodeUrls = List.of(other.createConnection().url);
+      other.clusterId = "test";
+      assertThatThrownBy(() -> runBackup(addOther))
+          .hasMessageContaining("belongs to another cluster");
+      other.clusterId = node.clusterId;
+      // The mock then closes the connection without a response.
+      node.requestListener =
+          step -> {
+            if (step.equals("ALL")) {
+              throw new IllegalStateException("The node has failed.");
+            }
+          };
+
+      assertThat(runBackup(addOther)).isZero();
+    }
+
+    assertThat(listTexts(restoreState(1, "a"))).containsExactly("first");
   }
 }

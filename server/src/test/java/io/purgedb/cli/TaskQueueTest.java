@@ -60,7 +60,8 @@ final class TaskQueueTest {
 
   @Test
   void busyNodeGetsAllItsSlotsAgainAfterAPause() {
-    TaskQueue queue = new TaskQueue(new TaskProtocol.Plan(Collections.nCopies(6, List.of(0)), 3), 6);
+    TaskQueue queue =
+        new TaskQueue(new TaskProtocol.Plan(Collections.nCopies(6, List.of(0)), 3), 6);
 
     queue.assignTasks(0).forEach(assignment -> queue.recordRefusal(assignment, 0));
 

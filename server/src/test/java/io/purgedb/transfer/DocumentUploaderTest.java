@@ -1,5 +1,8 @@
 package io.purgedb.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -11,8 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
+
 final class DocumentUploaderTest {
   private static final byte[] HASH_KEY = new byte[16];
 
@@ -50,9 +52,15 @@ final class DocumentUploaderTest {
   void largeDocumentsReduceTheRequestsInFlight(int bodyBytes, int expectedCount) throws Exception {
     byte[] id = "record".getBytes(UTF_8);
     Document state =
-        new Mutation.AddLeaf(id, List.of(new Revision(1, 1, 1)), 0, new Content(false, new byte[bodyBytes], new byte[0]), 10)
+        new Mutation.AddLeaf(
+                id,
+                List.of(new Revision(1, 1, 1)),
+                0,
+                new Content(false, new byte[bodyBytes], new byte[0]),
+                10)
             .applyTo(Document.createAbsent(DocumentKey.compute(HASH_KEY, id)));
-    DocumentUploader uploader = new DocumentUploader(sink, new ShardSplit(HASH_KEY, 1, 1), 4, _ -> {});
+    DocumentUploader uploader =
+        new DocumentUploader(sink, new ShardSplit(HASH_KEY, 1, 1), 4, _ -> {});
 
     for (int index = 0; index < 10; index++) {
       uploader.acceptFrame(new TransferFrame.States(List.of(state)));

@@ -109,12 +109,12 @@ public final class TaskExecutor {
   }
 
   private static byte[] encodeFailure(int status, String message) {
-return encodeFailure(new TaskProtocol.Failure(status, "", message));
-}
+    return encodeFailure(new TaskProtocol.Failure(status, "", message));
+  }
 
-private static byte[] encodeFailure(TaskProtocol.Failure failure) {
-return AdminJson.MAPPER.writeValueAsBytes(new TaskProtocol.Status(0, null, failure));
-}
+  private static byte[] encodeFailure(TaskProtocol.Failure failure) {
+    return AdminJson.MAPPER.writeValueAsBytes(new TaskProtocol.Status(0, null, failure));
+  }
 
   /** Another directory at the same path, such as an unmounted mount point, must get no object. */
   private static void checkRepository(ObjectStore store, TaskProtocol.RepositoryAddress address)
@@ -180,7 +180,10 @@ return AdminJson.MAPPER.writeValueAsBytes(new TaskProtocol.Status(0, null, failu
         // Its message may quote a key.
         status = encodeFailure(400, "the task is malformed");
       } catch (ApiException error) {
-        status = encodeFailure(new TaskProtocol.Failure(error.getStatus(), error.getError(), String.valueOf(error.getMessage())));
+        status =
+            encodeFailure(
+                new TaskProtocol.Failure(
+                    error.getStatus(), error.getError(), String.valueOf(error.getMessage())));
       } catch (InterruptedException | ClosedByInterruptException _) {
         status = encodeFailure(503, "the task was cancelled");
       } catch (IOException failure) {
@@ -225,7 +228,8 @@ return AdminJson.MAPPER.writeValueAsBytes(new TaskProtocol.Status(0, null, failu
               "the shard's table needs more than a quarter of the heap (%d MiB); raise the heap, reshard the database, or omit --on-nodes"
                   .formatted(maxTableBytes >> 20))
           : new ApiException(
-              TaskProtocol.BUSY_STATUS, TaskProtocol.MEMORY_ERROR,
+              TaskProtocol.BUSY_STATUS,
+              TaskProtocol.MEMORY_ERROR,
               "the tables of other tasks occupy its memory");
     }
   }

@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The JSON messages between a command and the nodes that run its tasks. */
 public final class TaskProtocol {
-  /** A node refuses a task with this status while its other tasks occupy its slots or its memory. */
+  /**
+   * A node refuses a task with this status while its other tasks occupy its slots or its memory.
+   */
   public static final int BUSY_STATUS = 429;
 
   /** The error of a task that has ended because the tables of other tasks occupy the memory. */
