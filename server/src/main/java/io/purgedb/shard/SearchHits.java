@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param valueCounts for each counted field, its most frequent values
  * @param rangeCounts for each field with ranges, the count of each label
  * @param isFormerIndex whether an index answered that the design document no longer defines
+ * @param fuzzyTerms the typed terms that were searched with typing errors
  */
 public record SearchHits(
     long totalCount,
@@ -29,7 +30,21 @@ public record SearchHits(
     Map<String, Map<String, Long>> rangeCounts,
     HitCursor cursor,
     Highlighter highlighter,
-    boolean isFormerIndex) {
+    boolean isFormerIndex,
+    List<String> fuzzyTerms) {
+  public SearchHits withFuzzyTerms(@Nullable Bookmark newBookmark, List<String> terms) {
+    return new SearchHits(
+        totalCount,
+        isCountExact,
+        hits,
+        newBookmark,
+        valueCounts,
+        rangeCounts,
+        cursor,
+        highlighter,
+        isFormerIndex,
+        terms);
+  }
 
   /**
    * The UTF-8 id and the winning revision of a matching document.

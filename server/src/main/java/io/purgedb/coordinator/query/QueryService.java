@@ -20,6 +20,7 @@ import io.purgedb.coordinator.find.RowSpool;
 import io.purgedb.coordinator.find.SupersededRowFilter;
 import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
+import io.purgedb.coordinator.search.CorrectingSearch;
 import io.purgedb.coordinator.search.SearchCoordinator;
 import io.purgedb.coordinator.search.SearchOptions;
 import io.purgedb.coordinator.search.ServingIndex;
@@ -252,14 +253,19 @@ public final class QueryService {
                     index,
                     bookmark,
                     serving ->
-                        new SearchCoordinator(
-                            fanOut,
-                            createSupersededRowFilter(),
-                            spool,
-                            database,
+                        new CorrectingSearch(
                             serving,
                             options,
-                            bookmark))
+                            bookmark,
+                            (corrected, start) ->
+                                new SearchCoordinator(
+                                    fanOut,
+                                    createSupersededRowFilter(),
+                                    spool,
+                                    database,
+                                    serving,
+                                    corrected,
+                                    start)))
                 .run());
   }
 

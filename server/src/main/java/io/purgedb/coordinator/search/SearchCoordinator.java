@@ -336,7 +336,8 @@ public final class SearchCoordinator {
             database,
             listShards()),
         new Highlighter(analyzer, query),
-        isFormerIndex);
+        isFormerIndex,
+        List.of());
   }
 
   private @Nullable RankedHit matchDocument(Document document, ScoreWeights globalWeights) {

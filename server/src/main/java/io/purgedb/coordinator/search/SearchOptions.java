@@ -46,6 +46,11 @@ public record SearchOptions(
     return new SearchOptions(text, null, null, limit, List.of(), List.of(), 0, List.of());
   }
 
+  SearchOptions withPlainText(PlainText newText) {
+    return new SearchOptions(
+        text, newText, partition, limit, sort, countedFields, maxValueCount, ranges);
+  }
+
   /** Throws status 400 for a field that is not among {@code fields}, or has another type. */
   SortOrder resolveOrder(ValueFields fields) {
     if (sort.isEmpty()) {

@@ -16,11 +16,11 @@ public final class ServingIndex {
    * Returns the search of the index that answers for {@code current}. Throws status 503 if only
    * {@code current} covers the search, and it does not serve yet.
    */
-  public static SearchCoordinator prepareSearch(
+  public static CorrectingSearch prepareSearch(
       DatabaseInfo database,
       IndexDefinition current,
       @Nullable Bookmark bookmark,
-      Function<IndexDefinition, SearchCoordinator> createSearch) {
+      Function<IndexDefinition, CorrectingSearch> createSearch) {
     IndexDefinition predecessor = IndexReplacements.findPredecessor(database.indexes(), current);
     if (predecessor == null
         || (bookmark == null
@@ -35,7 +35,7 @@ public final class ServingIndex {
         throw refusal;
       }
       // A search that neither definition covers gets the error of the new one.
-      SearchCoordinator _ = createSearch.apply(current);
+      CorrectingSearch _ = createSearch.apply(current);
       throw DatabaseException.createUnavailable(
           "The new definition of the index is being built, and the former one does not cover this search. "
               + refusal.getReason());

@@ -74,7 +74,8 @@ final class SearchParameters {
         text,
         fields.stream().map(field -> field.replace("\\.", ".")).toList(),
         operator.equalsIgnoreCase("and"),
-        parameters.getBoolean("text_fuzzy", true));
+        parameters.getBoolean("text_fuzzy", true),
+        Set.of());
   }
 
   /** Returns null unless the request names a field to highlight. */

@@ -146,6 +146,11 @@ final class SearchRoutes {
     if (result.isFormerIndex()) {
       writer.writeName("former_index").writeBoolean(true);
     }
+    if (!result.fuzzyTerms().isEmpty()) {
+      writer.writeName("fuzzy_terms").beginArray();
+      result.fuzzyTerms().forEach(writer::writeString);
+      writer.endArray();
+    }
     writeFacets(writer, "counts", result.valueCounts());
     writeFacets(writer, "ranges", result.rangeCounts());
     writer.writeName("hits").beginArray();

@@ -2,8 +2,12 @@ package io.purgedb.index.analysis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.purgedb.model.DatabaseException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -14,9 +18,15 @@ import java.util.stream.Collectors;
  *
  * @param fields the paths to search, or none for all
  * @param needsAllTerms false if one matching term suffices
- * @param isFuzzy whether longer words match with typing errors
+ * @param isFuzzy whether a term that no document has may match with typing errors
+ * @param fuzzyTerms the indexes of the terms that do
  */
-public record PlainText(String text, List<String> fields, boolean needsAllTerms, boolean isFuzzy) {
+public record PlainText(
+    String text,
+    List<String> fields,
+    boolean needsAllTerms,
+    boolean isFuzzy,
+    Set<Integer> fuzzyTerms) {
   public static final int MAX_LENGTH = 2048;
 
   private record Term(String text, boolean isQuoted, TermVariants variants) {}
@@ -35,11 +45,41 @@ public record PlainText(String text, List<String> fields, boolean needsAllTerms,
 
   private static final Pattern SYNTAX_CHARACTER = Pattern.compile("^.|[\\p{ASCII}&&\\W]");
 
+  public PlainText withFuzzyTerms(Set<Integer> indexes) {
+    return new PlainText(text, fields, needsAllTerms, isFuzzy, Set.copyOf(indexes));
+  }
+
+  /** Returns the text of each term that can have typing errors, by its ascending index. */
+  public Map<Integer, String> listCorrectableTerms(TextAnalyzer analyzer) {
+    List<Term> terms = splitTerms(analyzer);
+    Map<Integer, String> correctable = new LinkedHashMap<>();
+    int budget = FUZZY_WORD_BUDGET / Math.max(1, fields.size()) - countWords(terms);
+    for (int index = 0; index < terms.size(); index++) {
+      Term term = terms.get(index);
+      int cost = term.variants.getWordCount() * (QueryParser.WORDS_PER_FUZZY_TERM - 1);
+      if (!term.isQuoted && cost <= budget && countEdits(term.variants) > 0) {
+        budget -= cost;
+        correctable.put(index, term.text);
+      }
+    }
+    return correctable;
+  }
+
+  private static int countWords(List<Term> terms) {
+    return terms.stream().mapToInt(term -> term.variants.getWordCount()).sum();
+  }
+
   /** Returns the equivalent in the syntax of {@link QueryParser}, which every node can parse. */
   public String translateToQuery(TextAnalyzer analyzer, Synonyms synonyms) {
     List<Term> terms = splitTerms(analyzer);
     if (terms.isEmpty()) {
       return "NOT *:*";
+    }
+    if (countWords(terms) * Math.max(1, fields.size()) > QueryParser.MAX_WORD_COUNT) {
+      throw DatabaseException.createBadRequest(
+          "`text` has more than "
+              + QueryParser.MAX_WORD_COUNT
+              + " words, counted once for each of `text_fields`.");
     }
     List<String> formatted = formatTerms(terms);
     String operator = needsAllTerms ? " AND " : " OR ";
@@ -72,16 +112,10 @@ public record PlainText(String text, List<String> fields, boolean needsAllTerms,
     return terms;
   }
 
-  /** The first terms are fuzzy, as far as the budget reaches. */
   private List<String> formatTerms(List<Term> terms) {
-    int budget =
-        FUZZY_WORD_BUDGET / Math.max(1, fields.size())
-            - terms.stream().mapToInt(term -> term.variants.getWordCount()).sum();
     List<String> formatted = new ArrayList<>();
     for (Term term : terms) {
-      int cost = term.variants.getWordCount() * (QueryParser.WORDS_PER_FUZZY_TERM - 1);
-      int editCount = isFuzzy && !term.isQuoted && cost <= budget ? countEdits(term.variants) : 0;
-      budget -= editCount > 0 ? cost : 0;
+      int editCount = fuzzyTerms.contains(formatted.size()) ? countEdits(term.variants) : 0;
       formatted.add(
           restrictToFields(
               term.isQuoted

@@ -48,6 +48,9 @@ public final class Synonyms {
     }
     Set<String> terms = new LinkedHashSet<>();
     parseRule(rule, (term, synonym) -> terms.addAll(List.of(term, synonym)));
+    if (terms.isEmpty() && !rule.isBlank() && !rule.startsWith("#")) {
+      throw DatabaseException.createBadRequest("it relates no two terms");
+    }
     for (String term : terms) {
       TermList words = new TermList();
       WordTokenizer.tokenizeWords(

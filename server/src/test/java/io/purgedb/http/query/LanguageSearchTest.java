@@ -47,7 +47,8 @@ class LanguageSearchTest {
         "a",
         """
         {"name":{"family":"Meyer","given":["Catherine","Ann"]},"age":70,"deceased":false,
-         "note":"Two rib fractures. BP 120/80, pain in the left chest. Old MI. Takes ASA."}""");
+         "note":"Two rib fractures. BP 120/80, pain in the left chest. Old MI. Takes ASA.",
+         "finding":"hypertension"}""");
     cluster.write(
         "b",
         """
@@ -56,7 +57,7 @@ class LanguageSearchTest {
     cluster.write(
         "c",
         """
-        {"name":{"family":"O'Brien","given":"Williams"},"arzt":"Schmidt",
+        {"name":{"family":"O'Brien","given":"Williams"},"arzt":"Schmidt","finding":"hypotension",
          "befund":"Die Ärzte sahen Entzündungen","note":"Heart attacks. BP 120/90, mayor of town"}""");
     cluster.write(
         "d",
@@ -116,6 +117,9 @@ class LanguageSearchTest {
           text | pnuemonia                         | d
           text | "pnuemonia"                       | ``
           text | myocardail infraction             | b
+          text | hypertension                      | a
+          text | hypertension town                 | ``
+          text | hypertension fractuers            | a
           text | gout                              | d
           text | goat                              | ``
           text | heart attack                      | abcd
@@ -148,9 +152,26 @@ class LanguageSearchTest {
             createBody("text", "rib").put("q", "gout) OR (rib"),
             createBody("text", "rib").put("text_operator", "xor"),
             createBody("text", "x".repeat(2049)),
+            createBody("text", "漢".repeat(257)),
             createBody("q", "rib").put("text_fuzzy", false))) {
       assertThat(sendSearch(body).status()).as("%s", body).isEqualTo(400);
     }
+  }
+
+  @Test
+  void namesTheCorrectedTermsAndKeepsThemOnLaterPages() {
+    ObjectNode body = createBody("text", "chest pain, fractuers").put("limit", 1);
+    JsonNode first = sendSearch(body).json();
+    assertThat(first.get("fuzzy_terms")).hasToString("[\"fractuers\"]");
+    assertThat(sendSearch(createBody("text", "fractures")).json().has("fuzzy_terms")).isFalse();
+    cluster.write("e", "{\"note\":\"fractuers\"}");
+
+    JsonNode second = sendSearch(body.put("bookmark", first.get("bookmark").stringValue())).json();
+
+    cluster.purge(List.of("e"));
+    assertThat(List.of(first.at("/hits/0/id").stringValue(), second.at("/hits/0/id").stringValue()))
+        .containsExactlyInAnyOrder("a", "b");
+    assertThat(sendSearch(body.put("text", "rib")).status()).isEqualTo(400);
   }
 
   @Test
@@ -217,6 +238,7 @@ class LanguageSearchTest {
           "field_analyzers":["name"]                 | must be an object
           "synonyms":"a, b"                          | must be an array
           "synonyms":["a, b","a => b => c"]          | index 1
+          "synonyms":["a =>"]                        | no two terms
           "synonyms":["a, -"]                        | from 1 to 16 words
           """)
   void refusesAMalformedDefinition(String member, String expectedReason) {
