@@ -79,3 +79,9 @@ No phase is within twice its limit, and the main job misses its targets: read p9
 
 - **That the scheduler's queue delay shows an overloaded copy.** In A's collapse it was 4 ms on average and 108 ms at most, while searches took over 10 s. They waited in the indexes' own queue.
 - **That 1.5 KB documents fit.** A rehearsal with 500 B needed 1.03 KB of disk for each copy, and so 22.5 GB on a node with 7 shards.
+
+# Twelve nodes with 0.7.0
+
+**Question.** With 20M documents on each node, does the new search engine answer 1,600 global searches a second beside the node's share of the requests, with a read p99 of 50 ms, also while a zone is cut off and heals?
+Which values of `read_mode`, `connection_mode`, `search_batching` and `placement_width` are best over a real network? One machine cannot tell: it holds one node of this density, and its nodes share cores and have no network between them.
+Twelve servers are the smallest cluster with several replica sets in which a search costs each node what it costs on sixty.
