@@ -16,6 +16,8 @@ public abstract class IndexPart {
 
   public int liveCount;
 
+  public final LiveSnapshots liveSnapshots = new LiveSnapshots();
+
   /** For each document number of a text index, its length; see {@link LengthCodes}. */
   public byte[] lengthCodes = {};
 

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,9 @@ public final class TextSearch {
   private long documentCount;
 
   private long totalLength;
+
+  /** Is set if the thread that found the matches has also ranked them. */
+  private @Nullable HitCollector offloadedCollector;
 
   TextSearch(
       SearchRequest request,
@@ -125,7 +129,12 @@ public final class TextSearch {
 
   /** Searches one state of the parts: the present one, or that after the queued changes. */
   CompletableFuture<HitCollector> start() {
-    return findMatches().thenCompose(this::collectHits);
+    return findMatches()
+        .thenCompose(
+            parts ->
+                offloadedCollector != null
+                    ? CompletableFuture.completedFuture(offloadedCollector)
+                    : collectHits(parts));
   }
 
   private CompletableFuture<List<PartMatches>> findMatches() {
@@ -214,6 +223,11 @@ public final class TextSearch {
     int[] liveCounts = new int[segments.size()];
 
     Arrays.setAll(liveCounts, position -> segments.get(position).liveCount);
+    if (request.partition() == null) {
+      index.limitInlineReadsIfLarge();
+    }
+    List<PartMatches> finishedParts =
+        bufferParts.state() == Future.State.SUCCESS ? bufferParts.resultNow() : null;
 
     return index
         .readSegments(
@@ -232,6 +246,13 @@ public final class TextSearch {
                       segment,
                       DocumentSet.wrapBitmap(liveBits, segment.documentCount, liveCounts[position]),
                       isSearched));
+            },
+            segmentParts -> {
+              if (finishedParts != null) {
+                List<PartMatches> parts = new ArrayList<>(segmentParts);
+                parts.addAll(finishedParts);
+                offloadedCollector = collectHitsBlocking(parts, sumStatistics(parts));
+              }
             })
         .thenCombine(
             bufferParts,
@@ -243,28 +264,35 @@ public final class TextSearch {
 
   private CompletableFuture<HitCollector> collectHits(List<PartMatches> parts) {
     ticket.checkNotCancelled();
+    ScoreWeights.Statistics statistics = sumStatistics(parts);
+    HitCollector inlineCollector = new HitCollector(request, parts, statistics, members.size());
+    boolean isShort =
+        inlineCollector.estimateCost() * Math.max(1, words.size()) <= MAX_INLINE_VISIT_COUNT
+            && parts.stream().noneMatch(PartMatches::mayBlock);
+    return index.continueRead(
+        isShort ? inlineCollector::collectHits : null,
+        () -> collectHitsBlocking(parts, statistics));
+  }
+
+  private HitCollector collectHitsBlocking(
+      List<PartMatches> parts, ScoreWeights.Statistics statistics) throws IOException {
+    ticket.checkNotCancelled();
+    parts.forEach(PartMatches::restartBlocking);
+    return new HitCollector(request, parts, statistics, members.size()).collectHits();
+  }
+
+  private ScoreWeights.Statistics sumStatistics(List<PartMatches> parts) {
     long[] documentFrequencies = new long[scoredClauses.size()];
-    boolean mayBlock = false;
+    long searchedCount = documentCount;
+    long searchedLength = totalLength;
     for (PartMatches part : parts) {
-      mayBlock |= part.mayBlock();
-      documentCount += part.partitionCount;
-      totalLength += part.partitionLength;
+      searchedCount += part.partitionCount;
+      searchedLength += part.partitionLength;
       for (int clause = 0; clause < documentFrequencies.length; clause++) {
         documentFrequencies[clause] += part.scoredMatches[clause].documentFrequency;
       }
     }
-    ScoreWeights.Statistics statistics =
-        new ScoreWeights.Statistics(documentCount, totalLength, documentFrequencies);
-    HitCollector inlineCollector = new HitCollector(request, parts, statistics, members.size());
-    boolean isShort =
-        inlineCollector.estimateCost() * Math.max(1, words.size()) <= MAX_INLINE_VISIT_COUNT
-            && !mayBlock;
-    return index.continueRead(
-        isShort ? inlineCollector::collectHits : null,
-        () -> {
-          parts.forEach(PartMatches::restartBlocking);
-          return new HitCollector(request, parts, statistics, members.size()).collectHits();
-        });
+    return new ScoreWeights.Statistics(searchedCount, searchedLength, documentFrequencies);
   }
 
   /** Runs while the ordinals of the hits are still valid. */

@@ -37,6 +37,11 @@ final class CachedRegionReader implements RegionReader {
     usedBytes = 0;
   }
 
+  /** Leaves at most {@code remainingBytes} of the current budget. */
+  void limitBudget(int remainingBytes) {
+    chargeRead(Math.max(0, BUDGET_BYTES - usedBytes - remainingBytes));
+  }
+
   @Override
   public void readUnverified(Segment segment, long offset, byte[] target, int length) {
     chargeRead(length + RegionCache.READ_COST_BYTES);

@@ -86,6 +86,7 @@ public final class PartSet {
         if (member.equals(findMember(section))) {
           segment.liveCount -= Bitmaps.countRange(segment.liveBits, section.start(), section.end());
           Bitmaps.fillRange(segment.liveBits, section.start(), section.end(), false);
+          segment.liveSnapshots.discardSnapshots();
         }
       }
     }
@@ -117,6 +118,7 @@ public final class PartSet {
         number >= 0;
         number = number < part.previousRows.length ? part.previousRows[number] - 1 : -1) {
       Bitmaps.clearBit(part.liveBits, number);
+      part.liveSnapshots.recordRemoval(number);
       part.liveCount--;
     }
     return getLength(part, location & (MAX_PART_DOCUMENT_COUNT - 1));
@@ -148,6 +150,7 @@ public final class PartSet {
     }
     member.locations.setLocation(part.getOrdinal(number), part.slot << NUMBER_BITS | number);
     Bitmaps.setBit(part.liveBits, number);
+    part.liveSnapshots.discardSnapshots();
     part.liveCount++;
   }
 

@@ -15,7 +15,9 @@ import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import io.purgedb.index.postings.LiveSnapshots;
 import java.io.IOException;
+import java.util.stream.Stream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,6 +56,9 @@ public final class SegmentIndex {
   private static final int MIN_BATCHES_PER_BUDGET = 96;
 
   private static final int MAX_CONCURRENT_READ_COUNT = 8;
+
+  /** An index is large once its segments hold the documents of this many full buffers. */
+  private static final int MIN_LARGE_BUFFER_COUNT = 8;
   private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_FROZEN_COUNT = 2;
   private static final int MAX_MERGEABLE_COUNT = 64;
@@ -281,6 +286,15 @@ public final class SegmentIndex {
    * segments that need the device are read concurrently. The results are in no order.
    */
   public <T> CompletableFuture<List<T>> readSegments(SegmentRead<T> read) {
+    return readSegments(read, _ -> {});
+  }
+
+  /**
+   * As the other overload. If one other thread reads the last of the segments, it then passes the
+   * results of all to {@code continuation}.
+   */
+  public <T> CompletableFuture<List<T>> readSegments(
+      SegmentRead<T> read, Continuation<T> continuation) {
     maintenance.countQuery();
     int segmentCount = parts.segments.size();
     List<T> results = new ArrayList<>(segmentCount);
@@ -296,16 +310,39 @@ public final class SegmentIndex {
       } catch (CachedRegionReader.WouldBlockException exception) {
         end =
             exception.isCacheMiss && reads.size() < MAX_CONCURRENT_READ_COUNT ? end : segmentCount;
-        reads.add(offloadSegments(read, start, end));
+        Continuation<T> continueWithAll =
+            reads.size() > 1 || end < segmentCount
+                ? _ -> {}
+                : lastResults ->
+                    continuation.continueBlocking(
+                        Stream.concat(results.stream(), lastResults.stream()).toList());
+        reads.add(offloadSegments(read, start, end, continueWithAll));
       }
     }
     return Futures.concatenateAll(reads);
   }
 
-  private <T> CompletableFuture<List<T>> offloadSegments(SegmentRead<T> read, int start, int end) {
+  /**
+   * In a large index, leaves the current query only a few lookups on the event loop. Searches that
+   * use the whole budget fill the loop while other cores idle; see journal/search-threads.md.
+   */
+  public void limitInlineReadsIfLarge() {
+    long documentCount = parts.segments.stream().mapToLong(segment -> segment.documentCount).sum();
+    if (documentCount >= (long) MIN_LARGE_BUFFER_COUNT * resources.config.maxBufferDocumentCount()) {
+      resources.cachedReader.limitBudget(resources.config.maxInlineBytes() / 3);
+    }
+  }
+
+  /** Uses the results of a {@link SegmentRead} on a thread that may block. */
+  public interface Continuation<T> {
+    void continueBlocking(List<T> results) throws IOException;
+  }
+
+  private <T> CompletableFuture<List<T>> offloadSegments(SegmentRead<T> read, int start, int end, Continuation<T> continuation) {
     List<Segment> segments = List.copyOf(parts.segments.subList(start, end));
-    List<long[]> liveBits = new ArrayList<>(segments.size());
-    segments.forEach(segment -> liveBits.add(segment.liveBits.clone()));
+    List<LiveSnapshots.Snapshot> snapshots = new ArrayList<>(segments.size());
+    segments.forEach(
+        segment -> snapshots.add(segment.liveSnapshots.acquireSnapshot(segment.liveBits)));
     return files.offloadRead(
         () -> {
           List<T> results = new ArrayList<>(segments.size());
@@ -314,11 +351,12 @@ public final class SegmentIndex {
                 read.readSegment(
                     start + index,
                     segments.get(index),
-                    liveBits.get(index),
+                    snapshots.get(index).bits,
                     RegionReader.BLOCKING));
           }
+          continuation.continueBlocking(results);
           return results;
-        });
+        }).whenComplete((_, _) -> snapshots.forEach(LiveSnapshots.Snapshot::releaseSnapshot));
   }
 
   /**
