@@ -158,11 +158,9 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
 
       CompletableFuture<Page> loadPage() {
         int probableCount = countProbableHits();
-        int loadCount =
-            parameters.loadsProbableHits() || request.isInKeyOrder() ? probableCount : 0;
         for (SearchResult.Hit hit : result.hits()) {
           // The only match of a rare word is not worth another round.
-          if (targets.size() < Math.max(loadCount, parameters.minLoadCount())
+          if (targets.size() < Math.max(probableCount, parameters.minLoadCount())
               || result.hits().size() == 1) {
             targets.add(new Target(getCopy(hit.shard()), hit.position().documentKey()));
           }

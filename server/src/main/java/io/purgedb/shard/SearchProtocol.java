@@ -28,16 +28,10 @@ public final class SearchProtocol {
    * @param request its query is not sent, so the receiver parses {@code text} unless {@code
    *     isLocal}
    * @param shardShare the expected share of each shard in the hits, or 0 to get all rows
-   * @param loadsProbableHits whether to load the expected share of the hits
    * @param minLoadCount the number of rows of a page that are known to be needed
    */
   public record Parameters(
-      String text,
-      SearchRequest request,
-      boolean isLocal,
-      float shardShare,
-      boolean loadsProbableHits,
-      int minLoadCount) {
+      String text, SearchRequest request, boolean isLocal, float shardShare, int minLoadCount) {
     boolean isLaterRound() {
       return shardShare == 0;
     }
@@ -111,7 +105,8 @@ public final class SearchProtocol {
     buffer
         .writeInt(request.countLimitPerShard())
         .writeFloat(parameters.shardShare)
-        .writeBoolean(parameters.loadsProbableHits)
+        // A node of feature level 6 loads the probable hits only if this byte is set.
+        .writeBoolean(true)
         .writeInt(parameters.minLoadCount);
   }
 
@@ -138,8 +133,7 @@ public final class SearchProtocol {
             buffer.readInt()),
         false,
         buffer.readFloat(),
-        buffer.readBoolean(),
-        buffer.readInt());
+        buffer.skipBytes(1).readInt());
   }
 
   public static void writeOrder(ByteBuf buffer, SortOrder order) {

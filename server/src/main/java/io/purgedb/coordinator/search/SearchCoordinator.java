@@ -46,7 +46,9 @@ import org.jspecify.annotations.Nullable;
  * <p>In the first round each worker ranks with its own statistics, and loads the hits that it
  * expects to be on the page. The coordinator scores the rows again with the summed statistics. A
  * further round asks only the shards that may have left out a better row, have not loaded a needed
- * one, or have counted too few. Keys spread documents evenly, so that is rare.
+ * one, or have counted too few. Keys spread documents evenly, so that is rare. The workers of a
+ * large cluster load far more hits than the page has, which still costs less than a second round;
+ * see journal/search-threads.md.
  *
  * <p>The index includes the documents whose reads a legal hold blocks. Under such a hold, a search
  * therefore counts only the matches that it has loaded, and ranks with constant statistics.
@@ -213,15 +215,12 @@ public final class SearchCoordinator {
             needsExactCount
                 ? SearchRequest.NO_COUNT_LIMIT
                 : Math.ceilDiv(MIN_EXACT_COUNT * 3 / 2, shardCount));
-    // The many workers of a large cluster would load far more hits than the page has.
-    boolean loadsProbableHits = isOneReplicaSet || limit >= shardCount;
     SearchProtocol.Parameters parameters =
         new SearchProtocol.Parameters(
             queryText,
             request,
             true,
             roundCount == 1 ? 1f / shardCount : 0,
-            loadsProbableHits,
             roundCount > 2 ? limit : neededRowCount);
     // On one replica set, all searches use the first copies, so the others index in large batches.
     // On several, that would take a message to every node instead of one to each set.

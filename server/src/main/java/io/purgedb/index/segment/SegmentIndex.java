@@ -7,6 +7,7 @@ import io.purgedb.index.buffer.PostingBuffer;
 import io.purgedb.index.buffer.TermBuffer;
 import io.purgedb.index.buffer.WordBuffer;
 import io.purgedb.index.postings.IndexPart;
+import io.purgedb.index.postings.LiveSnapshots;
 import io.purgedb.index.segment.IndexConsumer.Batch;
 import io.purgedb.index.segment.IndexConsumer.Commit;
 import io.purgedb.model.ShardId;
@@ -15,9 +16,7 @@ import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import io.purgedb.index.postings.LiveSnapshots;
 import java.io.IOException;
-import java.util.stream.Stream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +59,7 @@ public final class SegmentIndex {
 
   /** An index is large once its segments hold the documents of this many full buffers. */
   private static final int MIN_LARGE_BUFFER_COUNT = 8;
+
   private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_FROZEN_COUNT = 2;
   private static final int MAX_MERGEABLE_COUNT = 64;
@@ -328,7 +329,8 @@ public final class SegmentIndex {
    */
   public void limitInlineReadsIfLarge() {
     long documentCount = parts.segments.stream().mapToLong(segment -> segment.documentCount).sum();
-    if (documentCount >= (long) MIN_LARGE_BUFFER_COUNT * resources.config.maxBufferDocumentCount()) {
+    if (documentCount
+        >= (long) MIN_LARGE_BUFFER_COUNT * resources.config.maxBufferDocumentCount()) {
       resources.cachedReader.limitBudget(resources.config.maxInlineBytes() / 3);
     }
   }
@@ -338,25 +340,28 @@ public final class SegmentIndex {
     void continueBlocking(List<T> results) throws IOException;
   }
 
-  private <T> CompletableFuture<List<T>> offloadSegments(SegmentRead<T> read, int start, int end, Continuation<T> continuation) {
+  private <T> CompletableFuture<List<T>> offloadSegments(
+      SegmentRead<T> read, int start, int end, Continuation<T> continuation) {
     List<Segment> segments = List.copyOf(parts.segments.subList(start, end));
     List<LiveSnapshots.Snapshot> snapshots = new ArrayList<>(segments.size());
     segments.forEach(
         segment -> snapshots.add(segment.liveSnapshots.acquireSnapshot(segment.liveBits)));
-    return files.offloadRead(
-        () -> {
-          List<T> results = new ArrayList<>(segments.size());
-          for (int index = 0; index < segments.size(); index++) {
-            results.add(
-                read.readSegment(
-                    start + index,
-                    segments.get(index),
-                    snapshots.get(index).bits,
-                    RegionReader.BLOCKING));
-          }
-          continuation.continueBlocking(results);
-          return results;
-        }).whenComplete((_, _) -> snapshots.forEach(LiveSnapshots.Snapshot::releaseSnapshot));
+    return files
+        .offloadRead(
+            () -> {
+              List<T> results = new ArrayList<>(segments.size());
+              for (int index = 0; index < segments.size(); index++) {
+                results.add(
+                    read.readSegment(
+                        start + index,
+                        segments.get(index),
+                        snapshots.get(index).bits,
+                        RegionReader.BLOCKING));
+              }
+              continuation.continueBlocking(results);
+              return results;
+            })
+        .whenComplete((_, _) -> snapshots.forEach(LiveSnapshots.Snapshot::releaseSnapshot));
   }
 
   /**
