@@ -28,7 +28,10 @@ public final class EditRules {
     return edit instanceof Edit.Replicate || edit instanceof Edit.Purge;
   }
 
-  /** Returns the verdict at feature level 7. Only its mutation depends on the level. */
+  /**
+   * Returns the verdict at feature level 7. Only its mutation depends on the level, and must not be
+   * sent to another node.
+   */
   public static Verdict evaluate(Document document, Edit edit, int revsLimit) {
     return evaluate(document, edit, revsLimit, true);
   }

@@ -82,7 +82,7 @@ public sealed interface Mutation {
           id, path, epoch, content, revsLimit, contentStamp, newExemptions, treeMarker);
     }
 
-    AddLeaf withTreeMarker(int marker) {
+    public AddLeaf withTreeMarker(int marker) {
       return new AddLeaf(id, path, epoch, content, revsLimit, contentStamp, exemptions, marker);
     }
 

@@ -172,7 +172,8 @@ public final class UserDeletions {
     }
     Document result = restored;
     for (Edit deletion : createFinalDeletions(restored, isPurged)) {
-      if (!(EditRules.evaluate(result, deletion, revsLimit) instanceof Verdict.Admitted admitted)) {
+      if (!(EditRules.evaluate(result, deletion, revsLimit, false)
+          instanceof Verdict.Admitted admitted)) {
         throw DatabaseException.createConflict("A leaf of a purged user cannot be deleted.");
       }
       result = admitted.mutation().applyTo(result);

@@ -36,7 +36,10 @@ public final class ChunkPermit {
     return new ChunkPermit(false, null, claim);
   }
 
+  /**
+   * Omits the tree marker, which no rule reads and which a node of feature level 6 cannot decode.
+   */
   public static ChunkPermit createForWrite(Mutation.AddLeaf write, ChunkClaim claim) {
-    return new ChunkPermit(false, write, claim);
+    return new ChunkPermit(false, write.withTreeMarker(0), claim);
   }
 }
