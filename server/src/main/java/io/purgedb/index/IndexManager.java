@@ -221,12 +221,18 @@ public final class IndexManager {
       table.indexesByPath.put(path, index);
       resources.haltOnFailure(eraser.awaitErasure(path).thenRun(index::open));
     }
-    CopyFeeders feeders = table.feedersByCopy.computeIfAbsent(copy, _ -> new CopyFeeders(peers));
+    CopyFeeders feeders = table.feedersByCopy.computeIfAbsent(copy, this::createFeeders);
     FedCopy fed = index.addCopy(copy, feeders, isFirstCopy, isRebuild);
     Objects.requireNonNull(table.indexesByCopy.get(copy)).add(fed);
     table.invalidateLookup();
     poller.markActive(index);
     fed.feeder().open();
+  }
+
+  private CopyFeeders createFeeders(ShardStore copy) {
+    CopyFeeders feeders = new CopyFeeders(resources, peers);
+    copy.setWriteListener(feeders);
+    return feeders;
   }
 
   /** Removes a copy from its index, and drops the index with its last copy. */

@@ -77,6 +77,11 @@ public sealed interface Mutation {
       return new AddLeaf(id, path, epoch, content, revsLimit, stamp, exemptions, treeMarker);
     }
 
+    public AddLeaf withContent(Content newContent) {
+      return new AddLeaf(
+          id, path, epoch, newContent, revsLimit, contentStamp, exemptions, treeMarker);
+    }
+
     public AddLeaf withExemptions(List<Exemption> newExemptions) {
       return new AddLeaf(
           id, path, epoch, content, revsLimit, contentStamp, newExemptions, treeMarker);

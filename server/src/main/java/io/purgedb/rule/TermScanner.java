@@ -6,9 +6,11 @@ import io.purgedb.model.Content;
 import io.purgedb.selector.JsonOffsets;
 import io.purgedb.selector.JsonTrees;
 import io.purgedb.selector.RevisionTrees;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,6 +35,8 @@ public final class TermScanner {
 
   private record Result(Content content, List<Term> terms) {}
 
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int NAME_CACHE_SIZE = 1024;
   private static final int VALUE_CACHE_SIZE = 4096;
   private static final int MAX_INDEXED_STRING_BYTES = 128;
@@ -47,6 +51,7 @@ public final class TermScanner {
   private final LongSet namePrefixes = new LongOpenHashSet();
   private final LongSet pathHashes = new LongOpenHashSet();
   private final long fingerprintSeed;
+  private final long fingerprintFactor;
   private final long idPathHash;
 
   /** Direct-mapped. Threads may race for a slot. */
@@ -61,6 +66,7 @@ public final class TermScanner {
     this.hasher = hasher;
     idPathHash = hasher.hashTopLevelPath("_id");
     fingerprintSeed = JsonHasher.decodePrefix(hasher.hashName(""));
+    fingerprintFactor = JsonHasher.decodePrefix(hasher.hashName("\0")) | Long.MIN_VALUE | 1;
   }
 
   /** Creates a scanner that any threads may use. */
@@ -242,12 +248,24 @@ public final class TermScanner {
       return value.hash;
     }
 
+    /** Both the seed and the factor are secret, so no client can construct a collision. */
     private long computeFingerprint(int start, int end) {
       long fingerprint = fingerprintSeed;
-      for (int offset = start; offset < end; offset++) {
-        fingerprint = HashCommon.mix(fingerprint + json[offset]);
+      int offset = start;
+      for (; offset <= end - Long.BYTES; offset += Long.BYTES) {
+        fingerprint = mixWord(fingerprint, (long) LONGS.get(json, offset));
       }
-      return fingerprint;
+      // The first bit marks the length of the rest.
+      long rest = 1;
+      for (; offset < end; offset++) {
+        rest = rest << Byte.SIZE | Byte.toUnsignedInt(json[offset]);
+      }
+      return mixWord(mixWord(fingerprint, rest), 0);
+    }
+
+    private long mixWord(long fingerprint, long word) {
+      long value = fingerprint ^ word;
+      return (value * fingerprintFactor) ^ Math.unsignedMultiplyHigh(value, fingerprintFactor);
     }
 
     private HashedName hashName(int start, int end) {

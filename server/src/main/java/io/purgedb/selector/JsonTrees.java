@@ -1,11 +1,14 @@
 package io.purgedb.selector;
 
 import io.purgedb.model.DatabaseException;
+import java.io.ByteArrayOutputStream;
 import java.io.Reader;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadConstraints;
@@ -118,10 +121,40 @@ public final class JsonTrees {
     if (object.length > LazyJson.MAX_TREE_BYTES) {
       return new LazyJson(object, part -> parseValue(part, numberReader)).selectMembers(isIncluded);
     }
-    try (JsonParser parser = MAPPER.createParser(object)) {
-      parser.nextToken();
-      return readObject(parser, isIncluded, numberReader);
+    byte[] members = extractMembers(object, isIncluded);
+    return members == null ? NODES.objectNode() : (ObjectNode) parseValue(members, numberReader);
+  }
+
+  /**
+   * Returns an object of the included members, or null if there is none. The parser would decode
+   * every byte of the others; see journal/shared-index-reads.md.
+   */
+  private static byte @Nullable [] extractMembers(byte[] object, Predicate<String> isIncluded) {
+    JsonOffsets offsets = new JsonOffsets(object);
+    ByteArrayOutputStream members = null;
+    int start = offsets.findNextStart(offsets.findNextStart(0) + 1);
+    while (start >= 0) {
+      int nameEnd = offsets.findEnd(start);
+      int end = offsets.findEnd(offsets.findNextStart(nameEnd));
+      if (isIncluded.test(parseName(object, start, nameEnd))) {
+        members = members == null ? new ByteArrayOutputStream(end - start + 2) : members;
+        members.write(members.size() == 0 ? '{' : ',');
+        members.write(object, start, end - start);
+      }
+      start = offsets.findNextStart(end);
     }
+    if (members == null) {
+      return null;
+    }
+    members.write('}');
+    return members.toByteArray();
+  }
+
+  static String parseName(byte[] json, int start, int end) {
+    String name = new String(json, start + 1, end - start - 2, StandardCharsets.UTF_8);
+    return name.indexOf('\\') < 0
+        ? name
+        : parse(Arrays.copyOfRange(json, start, end)).stringValue();
   }
 
   /**
@@ -151,7 +184,7 @@ public final class JsonTrees {
 
   private static JsonNode readValue(JsonParser parser, NumberReader numberReader) {
     return switch (parser.currentToken()) {
-      case START_OBJECT -> readObject(parser, name -> true, numberReader);
+      case START_OBJECT -> readObject(parser, numberReader);
       case START_ARRAY -> readArray(parser, numberReader);
       case VALUE_STRING -> NODES.stringNode(parser.getString());
       case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> numberReader.readNumber(parser);
@@ -160,16 +193,11 @@ public final class JsonTrees {
     };
   }
 
-  private static ObjectNode readObject(
-      JsonParser parser, Predicate<String> isIncluded, NumberReader numberReader) {
+  private static ObjectNode readObject(JsonParser parser, NumberReader numberReader) {
     ObjectNode object = NODES.objectNode();
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       parser.nextToken();
-      if (isIncluded.test(name)) {
-        object.set(name, readValue(parser, numberReader));
-      } else {
-        parser.skipChildren();
-      }
+      object.set(name, readValue(parser, numberReader));
     }
     return object;
   }

@@ -88,7 +88,7 @@ final class LazyJson {
   }
 
   private String parseName(int start) {
-    return createNode(start, false, TreeMapping.IDENTITY).stringValue();
+    return JsonTrees.parseName(json, start, offsets.findEnd(start));
   }
 
   private JsonNode createNode(int start, boolean prefersView, TreeMapping mapping) {

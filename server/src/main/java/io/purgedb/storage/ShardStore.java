@@ -50,6 +50,15 @@ public interface ShardStore {
     boolean visit(long updateSequence, int ordinal);
   }
 
+  /** Receives each state that {@link #put} stores, in its task. It must not change the store. */
+  @FunctionalInterface
+  interface WriteListener {
+    void handleWrite(long updateSequence, Document document);
+
+    /** Follows a call of {@link #appendRecordBatch} that has stored a record. */
+    default void handleRecords() {}
+  }
+
   /**
    * Sizes of a copy. The document counts exclude local documents.
    *
@@ -131,6 +140,19 @@ public interface ShardStore {
    * future completes. Only {@link #load} tells damage from erasure.
    */
   CompletableFuture<RecordBatch.Prefix> readRecordBatch(List<DocumentKey> keys, int maxBytes);
+
+  /** Replaces the listener. */
+  void setWriteListener(WriteListener listener);
+
+  /**
+   * Returns the payload that {@link #put} would store for {@code document}, if it compresses it.
+   */
+  @Nullable CompressedPayload compressDocument(Document document);
+
+  /**
+   * Spares the next {@link #put} its compression, if its document has the bytes of {@code payload}.
+   */
+  void suggestPayload(@Nullable CompressedPayload payload);
 
   Document decodeRecord(RecordBatch.Entry entry);
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.index.segment.IndexConfig;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -46,6 +47,24 @@ class SharedReadTest {
 
     assertThat(sharedBytes).isBetween(singleBytes / 2, singleBytes * 3 / 2);
     assertThat(fixture.countHits("common")).isEqualTo(2 * DOCUMENT_COUNT);
+  }
+
+  @Test
+  void bulkWritesAreNotReadBack() {
+    buildIndexes(4);
+    fixture.storeDisk.setCacheMissRate(1);
+    long startBytes = fixture.storeDisk.getReadBytes();
+
+    for (int number = 0; number < 2048; number++) {
+      WorkClass previous = WorkClass.BULK.makeCurrent();
+      fixture.write("id" + number, "common word" + number);
+      previous.makeCurrent();
+      fixture.scheduler.runFor(Duration.ofNanos(200_000));
+    }
+
+    assertThat(fixture.getStatus(TEXT_INDEX + 3).pendingChangeCount()).isLessThan(512);
+    assertThat(fixture.countHits("common")).isEqualTo(2048);
+    assertThat(fixture.storeDisk.getReadBytes() - startBytes).isLessThan(2048);
   }
 
   @Test

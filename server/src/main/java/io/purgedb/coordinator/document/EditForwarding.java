@@ -249,7 +249,7 @@ final class EditForwarding implements PeerHealth.Watcher {
       }
     }
     failedCopies = 0;
-    if (Refusals.isDiskFull(cause) || Rpc.isShed(cause)) {
+    if (Refusals.isDiskFull(cause) || (Rpc.isShed(cause) && !context.retryPolicy().isBulk())) {
       result.completeExceptionally(cause);
     } else {
       retryOn(getOrder(nowNanos)[0], cause);

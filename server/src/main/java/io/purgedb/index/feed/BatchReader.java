@@ -33,6 +33,7 @@ final class BatchReader {
   private final IndexConsumer consumer;
   private final int maxDocumentCount;
   private final @Nullable SharedDocuments shared;
+  private final WrittenDocuments written;
   private final long maxSequence;
   private final IntArrayList removedOrdinals = new IntArrayList();
   private final IntArrayList reindexedOrdinals = new IntArrayList();
@@ -49,7 +50,9 @@ final class BatchReader {
       ShardStore copy,
       IndexConsumer consumer,
       int maxDocumentCount,
-      @Nullable SharedDocuments shared) {
+      @Nullable SharedDocuments shared,
+      WrittenDocuments written) {
+    this.written = written;
     this.shared = shared;
     this.maxSequence = shared == null ? Long.MAX_VALUE : shared.endSequence;
     this.copy = copy;
@@ -83,8 +86,11 @@ final class BatchReader {
         loads.add(CompletableFuture.completedFuture(sharedDocument));
         continue;
       }
+      Document writtenDocument = written.findDocument(reindexedSequences.getLong(loads.size()));
       CompletableFuture<Document> load =
-          copy.load(copy.getKey(reindexedOrdinals.getInt(loads.size())), false);
+          writtenDocument != null
+              ? CompletableFuture.completedFuture(writtenDocument)
+              : copy.load(copy.getKey(reindexedOrdinals.getInt(loads.size())), false);
       loads.add(load);
       if (load.isCompletedExceptionally()) {
         return CompletableFuture.failedFuture(load.exceptionNow());
@@ -105,24 +111,29 @@ final class BatchReader {
   CompletableFuture<Batch> readBatchOffLoop(Position start) {
     Position scanned = scanChanges(start);
     List<DocumentKey> keys = new ArrayList<>(reindexedOrdinals.size());
-    List<@Nullable Document> sharedDocuments = new ArrayList<>(reindexedOrdinals.size());
+    List<@Nullable Document> knownDocuments = new ArrayList<>(reindexedOrdinals.size());
     for (long sizeBytes = 0;
-        sharedDocuments.size() < reindexedOrdinals.size() && sizeBytes < MAX_BATCH_BYTES; ) {
-      int index = sharedDocuments.size();
-      sharedDocuments.add(findSharedDocument(index));
-      if (sharedDocuments.getLast() == null) {
+        knownDocuments.size() < reindexedOrdinals.size() && sizeBytes < MAX_BATCH_BYTES; ) {
+      int index = knownDocuments.size();
+      Document document = findSharedDocument(index);
+      if (document == null) {
+        document = written.findDocument(reindexedSequences.getLong(index));
+        sizeBytes += document == null ? 0 : document.getContentSizeBytes();
+      }
+      knownDocuments.add(document);
+      if (document == null) {
         keys.add(copy.getKey(reindexedOrdinals.getInt(index)));
         sizeBytes += copy.getRecordSizeBytes(keys.getLast());
       }
     }
-    Position end = limitBatch(sharedDocuments.size(), start, scanned);
+    Position end = limitBatch(knownDocuments.size(), start, scanned);
     endSequence = end.updateSequence();
     return copy.loadAll(keys, false)
         .thenApply(
             loaded -> {
               Iterator<Document> nextLoaded = loaded.iterator();
-              List<Document> documents = new ArrayList<>(sharedDocuments.size());
-              sharedDocuments.forEach(
+              List<Document> documents = new ArrayList<>(knownDocuments.size());
+              knownDocuments.forEach(
                   document -> documents.add(document == null ? nextLoaded.next() : document));
               return createBatch(end, documents);
             });

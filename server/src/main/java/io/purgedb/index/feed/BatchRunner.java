@@ -1,5 +1,6 @@
 package io.purgedb.index.feed;
 
+import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.index.segment.IndexConsumer;
 import io.purgedb.index.segment.IndexConsumer.Batch;
 import io.purgedb.index.segment.IndexConsumer.Position;
@@ -31,6 +32,7 @@ final class BatchRunner {
   private final IndexFeeder feeder;
   private final ShardStore copy;
   private final IndexConsumer consumer;
+  private final WrittenDocuments written;
   private final Supplier<CompletableFuture<Void>> queueSlice;
   private int maxColdLoadCount = 1;
 
@@ -40,7 +42,9 @@ final class BatchRunner {
       IndexFeeder feeder,
       ShardStore copy,
       IndexConsumer consumer,
+      WrittenDocuments written,
       Supplier<CompletableFuture<Void>> queueSlice) {
+    this.written = written;
     this.resources = resources;
     this.feeder = feeder;
     this.copy = copy;
@@ -77,7 +81,13 @@ final class BatchRunner {
                                     : CompletableFuture.completedFuture(null)));
   }
 
-  Read startRead(@Nullable SharedDocuments shared) {
+  /** Returns the number of documents of a batch that another thread analyzes. */
+  static int getOffloadedDocumentCount(IndexConfig config) {
+    return OFFLOADED_SLICE_COUNT * config.maxBatchDocumentCount();
+  }
+
+  /** With {@code prefersOffload}, only a batch below two slices is analyzed on the event loop. */
+  Read startRead(@Nullable SharedDocuments shared, boolean prefersOffload) {
     Position position = feeder.getPosition();
     int sliceDocumentCount = resources.config.maxBatchDocumentCount();
     boolean isOffloaded =
@@ -85,10 +95,14 @@ final class BatchRunner {
             ? shared.isOffloaded
             : consumer.canAnalyzeAhead()
                 && copy.estimateChangeCount(position.updateSequence())
-                    >= (long) MIN_OFFLOADED_BACKLOG_SLICE_COUNT * sliceDocumentCount;
-    BatchReader reader =
-        new BatchReader(
-            copy, consumer, sliceDocumentCount * (isOffloaded ? OFFLOADED_SLICE_COUNT : 1), shared);
+                    >= (prefersOffload ? 2L : MIN_OFFLOADED_BACKLOG_SLICE_COUNT)
+                        * sliceDocumentCount;
+    // A bulk batch also takes the writes that have arrived since its request.
+    int maxDocumentCount =
+        isOffloaded
+            ? getOffloadedDocumentCount(resources.config) * (prefersOffload ? 2 : 1)
+            : sliceDocumentCount;
+    BatchReader reader = new BatchReader(copy, consumer, maxDocumentCount, shared, written);
     return new Read(
         reader,
         isOffloaded

@@ -34,6 +34,7 @@ final class BatchScheduler {
   private final BatchRunner runner;
   private @Nullable Offer offer;
   private boolean isFeeding;
+  private boolean hasBulkWrites;
 
   /** The end of the running batch, once its read has started. */
   private long readSequence;
@@ -64,7 +65,9 @@ final class BatchScheduler {
     this.siblings = siblings;
     this.importer = importer;
     deferral = new BatchDeferral(resources, member.copy, member.isQueried());
-    runner = new BatchRunner(resources, feeder, member.copy, member, this::queueStart);
+    runner =
+        new BatchRunner(
+            resources, feeder, member.copy, member, siblings.writtenDocuments, this::queueStart);
   }
 
   /**
@@ -108,6 +111,14 @@ final class BatchScheduler {
       resources.loop.execute(() -> start.complete(null));
     } else {
       start.complete(null);
+    }
+  }
+
+  /** Requests a batch for bulk writes, which another thread analyzes. It starts in a later task. */
+  void requestBulkBatch() {
+    if (feeder.getState() == State.READY) {
+      hasBulkWrites = true;
+      requestBatch();
     }
   }
 
@@ -239,6 +250,7 @@ final class BatchScheduler {
                     startBatch();
                   } else if (!feeder.waiters.isEmpty()
                       || feeder.hasIncompleteBatch()
+                      || hasBulkWrites
                       || feeder.getState() != State.READY) {
                     // After a complete batch, new changes wait for a query or for the next poll.
                     requestBatch();
@@ -257,7 +269,7 @@ final class BatchScheduler {
     boolean hasBacklog = feeder.getState() == State.READY && feeder.hasIncompleteBatch();
     return hasBacklog && (isLate || deferral.isFarBehind(getSequence()))
         ? WorkClass.QUERY
-        : WorkClass.MAINTENANCE;
+        : hasBulkWrites ? WorkClass.BULK : WorkClass.MAINTENANCE;
   }
 
   private CompletableFuture<Void> feedBatch() {
@@ -293,7 +305,8 @@ final class BatchScheduler {
       return start.thenCompose(_ -> feedBatch());
     }
     SharedDocuments shared = takeOffer();
-    BatchRunner.Read read = runner.startRead(shared);
+    BatchRunner.Read read = runner.startRead(shared, hasBulkWrites && !feeder.waiters.hasQuery());
+    hasBulkWrites &= !read.reader().isComplete();
     readSequence = read.reader().getEndSequence();
     if (shared == null && !feeder.waiters.hasQuery()) {
       offerBatch(read);

@@ -1,5 +1,9 @@
 package io.purgedb.index.feed;
 
+import io.purgedb.storage.ShardStore;
+import io.purgedb.index.segment.IndexResources;
+import io.purgedb.model.Document;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,15 +15,66 @@ import org.jspecify.annotations.Nullable;
  * batch offers its documents to those that have come as far, and reads the next one when they have
  * taken them. See journal/shared-index-reads.md.
  */
-public final class CopyFeeders {
-  final @Nullable SegmentPeers peers;
+public final class CopyFeeders implements ShardStore.WriteListener {
+  /**
+   * Indexes that lag further read their documents back, which then costs less than retaining them.
+   */
+  private static final int MAX_RETAINED_BATCH_COUNT = 8;
 
+  final @Nullable SegmentPeers peers;
+  final WrittenDocuments writtenDocuments;
+
+  private final IndexResources resources;
   private final List<IndexFeeder> feeders = new ArrayList<>();
   private @Nullable IndexFeeder leadingBuild;
+  private int bulkWriteCount;
+
+  /** The lowest position of the indexes that are ready, as of their last batch. */
+  private long readySequence;
 
   /** With null {@code peers}, the feeders import no segment. */
-  public CopyFeeders(@Nullable SegmentPeers peers) {
+  public CopyFeeders(IndexResources resources, @Nullable SegmentPeers peers) {
+    this.resources = resources;
     this.peers = peers;
+    writtenDocuments = new WrittenDocuments(resources);
+  }
+
+  /**
+   * Takes a document that the copy has just stored. Bulk writes start a batch as soon as they fill
+   * one, because they rarely update a document twice. Other writes wait for a batch so long that
+   * the garbage collector would spend what their reads cost.
+   */
+  @Override
+  public void handleWrite(long sequence, Document document) {
+    if (resources.loop.getWorkClass() != WorkClass.BULK) {
+      return;
+    }
+    int batchDocumentCount = BatchRunner.getOffloadedDocumentCount(resources.config);
+    if (sequence - readySequence <= (long) MAX_RETAINED_BATCH_COUNT * batchDocumentCount) {
+      writtenDocuments.offerDocument(sequence, document);
+    }
+    if (++bulkWriteCount >= batchDocumentCount) {
+      bulkWriteCount = 0;
+      feeders.forEach(feeder -> feeder.batches.requestBulkBatch());
+    }
+  }
+
+  /** Lets the feeders await the end of a record transfer, which their next poll may follow. */
+  @Override
+  public void handleRecords() {
+    feeders.forEach(feeder -> feeder.batches.requestBatch());
+  }
+
+  /** Drops the written documents that every index has passed. A build is hours behind them. */
+  void releaseWrittenDocuments() {
+    long sequence = Long.MAX_VALUE;
+    for (IndexFeeder feeder : feeders) {
+      if (feeder.getState() == IndexStatus.State.READY) {
+        sequence = Math.min(sequence, feeder.getPosition().updateSequence());
+      }
+    }
+    readySequence = sequence;
+    writtenDocuments.removeThrough(sequence);
   }
 
   void addFeeder(IndexFeeder feeder) {

@@ -41,7 +41,7 @@ public final class IndexResources {
   public final TaskLimiter backgroundBatches = new TaskLimiter(4);
 
   /** Limits the segments that are being received, each of which occupies a core of its source. */
-  public final TaskLimiter imports = new TaskLimiter(3);
+  public final TaskLimiter imports = new TaskLimiter(6);
 
   final TaskLimiter merges = new TaskLimiter(2);
 
@@ -70,6 +70,9 @@ public final class IndexResources {
   public int importCount;
 
   public long importedDocumentCount;
+
+  /** The total size of the documents that the copies have stored and retain for their indexes. */
+  public long writtenDocumentBytes;
 
   /** The total size of the buffers that await their flush. */
   long frozenBufferBytes;

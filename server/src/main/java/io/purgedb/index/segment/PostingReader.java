@@ -94,6 +94,9 @@ final class PostingReader implements PostingCursor {
 
   private int groupSizesStart;
 
+  private int firstCopiedNumber;
+  private int lastCopiedNumber = END;
+
   PostingReader(Segment segment, RegionReader reader, int minReadBytes) {
     this.segment = segment;
     this.reader = reader;
@@ -465,6 +468,18 @@ final class PostingReader implements PostingCursor {
     positions.size(keptCount);
   }
 
+  /** Lets {@link #copyPostings} skip the pages outside the documents that have a new number. */
+  void limitCopiedRange(int[] newNumbers) {
+    firstCopiedNumber = 0;
+    lastCopiedNumber = newNumbers.length - 1;
+    while (firstCopiedNumber < lastCopiedNumber && newNumbers[firstCopiedNumber] == END) {
+      firstCopiedNumber++;
+    }
+    while (firstCopiedNumber < lastCopiedNumber && newNumbers[lastCopiedNumber] == END) {
+      lastCopiedNumber--;
+    }
+  }
+
   /**
    * Passes the next postings to {@code sink} under their {@code newNumbers}, while those are below
    * {@code endNumber}, and returns the new number at which it stopped. It skips dropped documents.
@@ -477,14 +492,19 @@ final class PostingReader implements PostingCursor {
         if (page + 1 == pageCount) {
           return END;
         }
-        loadPage(page + 1);
+        loadPage(findPage(firstCopiedNumber));
         if (!isDecoded) {
           decodeWords();
         }
       }
       int newNumber = newNumbers.getNewNumber(numbers[index]);
       if (newNumber == END) {
-        index++;
+        if (numbers[index] > lastCopiedNumber) {
+          return END;
+        }
+        do {
+          index++;
+        } while (index < count && numbers[index] < firstCopiedNumber);
       } else if (newNumber < endNumber) {
         copyRun(newNumbers, endNumber, Objects.requireNonNull(sink));
       } else {

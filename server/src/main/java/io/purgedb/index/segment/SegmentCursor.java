@@ -60,6 +60,9 @@ public final class SegmentCursor extends TermIterator implements TermMatcher.Sor
         segment.hasPositions
             ? new PostingReader(segment, RegionReader.BLOCKING, RegionWindow.MAX_READ_BYTES)
             : null;
+    if (copiedPostings != null) {
+      copiedPostings.limitCopiedRange(newNumbers);
+    }
   }
 
   /** Moves to the first term at or above a padded term, or returns false if there is none. */

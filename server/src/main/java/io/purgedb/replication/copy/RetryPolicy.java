@@ -4,6 +4,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.Backoff;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -52,12 +53,21 @@ public final class RetryPolicy {
                   ? cause.getReason()
                   : "Shard " + replicaSet.getShard() + " has no quorum. " + cause.getReason()));
     } else if (ageNanos > LATE_RETRY_NANOS
+        && !isBulk()
         && !replicaSet.retryBudget.tryAcquirePermit(loop.getNanos())) {
       result.completeExceptionally(Refusals.createOverloaded(replicaSet.getShard(), cause));
     } else {
       long backoffNanos = BACKOFF.computeDelayNanos(ageNanos);
       loop.schedule(Math.min(loop.getRandom().nextLong(backoffNanos), remainingNanos), attempt);
     }
+  }
+
+  /**
+   * Returns whether the current operation belongs to a bulk request. Those wait out an overload:
+   * their windows bound the retries, and one refusal would make the client resend a whole batch.
+   */
+  public boolean isBulk() {
+    return loop.getWorkClass() == WorkClass.BULK;
   }
 
   private long getTimeoutNanos(ReplicaSet replicaSet) {

@@ -13,6 +13,7 @@ import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.Vote;
 import io.purgedb.replication.quorum.ProposalProtocol.ProposeRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.StoreResponse;
+import io.purgedb.storage.CompressedPayload;
 import io.purgedb.transport.PeerHealth;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,7 @@ final class Proposal implements PeerHealth.Watcher {
   private final List<Vote> acknowledgements = new ArrayList<>(2);
   private Consumer<Outcome> onOutcome = _ -> {};
   private @Nullable DatabaseException cause;
+  private @Nullable CompressedPayload payload;
 
   /** One bit for each copy index whose final response, or local sync, is outstanding. */
   private int pendingCopies;
@@ -117,6 +119,7 @@ final class Proposal implements PeerHealth.Watcher {
       }
     }
 
+    payload = compressResult();
     ProposeRequest request =
         new ProposeRequest(
             copy.getShard(),
@@ -126,7 +129,8 @@ final class Proposal implements PeerHealth.Watcher {
             requestId,
             localVote,
             mutation,
-            fenceVersion);
+            fenceVersion,
+            payload);
     for (PeerLink link : copy.links) {
       if (isPending(link.peerIndex)) {
         services
@@ -136,6 +140,17 @@ final class Proposal implements PeerHealth.Watcher {
     }
     failIfStalled();
     context.getQuorumHealth().watch(this, context.loop().getNanos());
+  }
+
+  /** Compresses the result for all copies, if the message can omit the content in exchange. */
+  @SuppressWarnings("ReferenceEquality") // A new leaf has the mutation's own content.
+  private @Nullable CompressedPayload compressResult() {
+    return context.hasLevel7()
+            && mutation instanceof Mutation.AddLeaf write
+            && nextState.leaves().size() == 1
+            && nextState.leaves().getFirst().content() == write.content()
+        ? copy.store.compressDocument(nextState)
+        : null;
   }
 
   /** Returns whether a peer has applied the mutation, even after the outcome was reported. */
@@ -238,6 +253,7 @@ final class Proposal implements PeerHealth.Watcher {
     long currentDigest = copy.store.getDigest(key);
     if (currentDigest == previousDigest
         && copy.chunks.findMissingIds(previous, mutation).isEmpty()) {
+      copy.store.suggestPayload(payload);
       services.writer().putEdit(copy, previous, next, mutation.id());
     } else if (currentDigest != next.computeDigest() || copy.rules.getRuleSet().hasBlockedRule()) {
       // While a rule is BLOCKED, a revision that arrived by a repair is no acknowledgement.

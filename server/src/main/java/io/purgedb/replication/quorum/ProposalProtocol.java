@@ -6,7 +6,11 @@ import static io.purgedb.model.DocumentCodec.writeKey;
 import static io.purgedb.model.DocumentCodec.writeShard;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.EditCodec;
 import io.purgedb.model.Encoding;
@@ -14,11 +18,14 @@ import io.purgedb.model.Mutation;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.Vote;
 import io.purgedb.replication.quorum.QuorumProtocol.StoreResponse;
+import io.purgedb.storage.CompressedPayload;
+import io.purgedb.storage.state.PayloadCompression;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.LeaseFence;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.MethodId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The call that carries a batch of proposals to one peer. Its interim responses have the outcomes
@@ -30,6 +37,8 @@ final class ProposalProtocol {
    *
    * @param ruleDigest identifies the rules against which the proposer tested {@code mutation}
    * @param fenceVersion see {@link EditProtocol.Request}
+   * @param payload the record of the result, in whose only leaf the message has the content of
+   *     {@code mutation}. Requires feature level 7
    */
   record ProposeRequest(
       ShardId shard,
@@ -39,7 +48,8 @@ final class ProposalProtocol {
       long requestId,
       Vote proposerVote,
       Mutation mutation,
-      long fenceVersion) {}
+      long fenceVersion,
+      @Nullable CompressedPayload payload) {}
 
   /** {@code index} identifies {@code request} in its batch, which a relay may split. */
   record Entry(int index, ProposeRequest request) {}
@@ -81,36 +91,54 @@ final class ProposalProtocol {
   /** Set in the index of an entry that ends with a fence version. */
   private static final int FENCE_FLAG = 0x80;
 
+  /** Set in the index of an entry that has a compressed payload. */
+  private static final int PAYLOAD_FLAG = 0x40;
+
   private ProposalProtocol() {}
 
   private static void writeEntry(ByteBuf buffer, Entry entry) {
     ProposeRequest request = entry.request();
     boolean hasFence = request.fenceVersion() != LeaseFence.UNCHECKED;
-    writeShard(buffer.writeByte(entry.index() | (hasFence ? FENCE_FLAG : 0)), request.shard());
+    CompressedPayload payload = request.payload();
+    writeShard(
+        buffer.writeByte(entry.index() | (hasFence ? FENCE_FLAG : 0) | (payload == null ? 0 : PAYLOAD_FLAG)), request.shard());
     writeKey(buffer, request.key());
     Encoding.writeVarLong(buffer.writeLong(request.expectedDigest()), request.ruleDigest());
     Vote.write(buffer.writeLong(request.requestId()), request.proposerVote());
-    EditCodec.writeMutation(buffer, request.mutation());
+    if (payload == null) {
+      EditCodec.writeMutation(buffer, request.mutation());
+    } else {
+      EditCodec.writeMutation(
+          buffer, ((Mutation.AddLeaf) request.mutation()).withContent(Content.TOMBSTONE));
+      Encoding.writeBytes(buffer.writeByte(payload.flags()), payload.frame());
+    }
     if (hasFence) {
       Encoding.writeVarLong(buffer, request.fenceVersion());
     }
   }
 
   private static Entry readEntry(ByteBuf buffer) {
-    int indexAndFlag = buffer.readUnsignedByte();
+    int indexAndFlags = buffer.readUnsignedByte();
+    ShardId shard = readShard(buffer);
+    DocumentKey key = readKey(buffer);
+    long expectedDigest = buffer.readLong();
+    long ruleDigest = Encoding.readVarLong(buffer);
+    long requestId = buffer.readLong();
+    Vote vote = Vote.read(buffer);
+    Mutation mutation = EditCodec.readMutation(buffer);
+    CompressedPayload payload = null;
+    if ((indexAndFlags & PAYLOAD_FLAG) != 0) {
+      int flags = buffer.readUnsignedByte();
+      payload = PayloadCompression.decompressFrame(Encoding.readBytes(buffer), flags);
+      Document result =
+          DocumentCodec.readDocument(Unpooled.wrappedBuffer(payload.plainBytes()), key);
+      mutation = ((Mutation.AddLeaf) mutation).withContent(result.leaves().getFirst().content());
+    }
+    long fenceVersion = (indexAndFlags & FENCE_FLAG) != 0 ? Encoding.readVarLong(buffer) : LeaseFence.UNCHECKED;
     return new Entry(
-        indexAndFlag & ~FENCE_FLAG,
+        indexAndFlags & ~(FENCE_FLAG | PAYLOAD_FLAG),
         new ProposeRequest(
-            readShard(buffer),
-            readKey(buffer),
-            buffer.readLong(),
-            Encoding.readVarLong(buffer),
-            buffer.readLong(),
-            Vote.read(buffer),
-            EditCodec.readMutation(buffer),
-            (indexAndFlag & FENCE_FLAG) != 0
-                ? Encoding.readVarLong(buffer)
-                : LeaseFence.UNCHECKED));
+            shard, key, expectedDigest, ruleDigest, requestId, vote, mutation, fenceVersion, payload));
   }
 
   private static void writeOutcome(ByteBuf buffer, Outcome outcome) {

@@ -198,6 +198,7 @@ final class ProposalReplica {
         return;
       }
       stamps.reserveStamp(ContentStamps.getStamp(mutation));
+      copy.store.suggestPayload(request.payload());
       writer.putEdit(copy, document, next, mutation.id());
       if (mutation instanceof Mutation.AddLeaf write) {
         appliedRequests.addTag(

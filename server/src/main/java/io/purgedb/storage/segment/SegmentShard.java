@@ -9,6 +9,7 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.RuleRecords;
 import io.purgedb.model.ShardId;
 import io.purgedb.storage.ColdPage;
+import io.purgedb.storage.CompressedPayload;
 import io.purgedb.storage.RecordBatch;
 import io.purgedb.storage.Sequences;
 import io.purgedb.storage.ShardStore;
@@ -41,6 +42,8 @@ final class SegmentShard implements ShardStore {
   private final SegmentPurgeLog purgeLog;
   private long lastChangeEndPosition;
   private boolean isDropped;
+  private WriteListener writeListener = (_, _) -> {};
+  private @Nullable CompressedPayload suggestedPayload;
 
   SegmentShard(SegmentStore store, ShardState state) {
     this.store = store;
@@ -219,6 +222,21 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
+  public void setWriteListener(WriteListener listener) {
+    writeListener = listener;
+  }
+
+  @Override
+  public @Nullable CompressedPayload compressDocument(Document document) {
+    return log.isCompressionDue() ? DataRecords.compressDocument(log, document) : null;
+  }
+
+  @Override
+  public void suggestPayload(@Nullable CompressedPayload payload) {
+    suggestedPayload = payload;
+  }
+
+  @Override
   public Document decodeRecord(RecordBatch.Entry entry) {
     return DataRecords.decodePayload(entry);
   }
@@ -246,6 +264,7 @@ final class SegmentShard implements ShardStore {
     if (!appendedKeys.isEmpty()) {
       store.state.activity.markActive(state);
       lastChangeEndPosition = log.getEndPosition();
+      writeListener.handleRecords();
     }
     return appendedKeys;
   }
@@ -494,14 +513,16 @@ final class SegmentShard implements ShardStore {
       changes.remove(keys.getSequence(ordinal));
     }
     state.updateSequence = Math.max(state.updateSequence, state.baseSequence) + 1;
-    DataRecords.appendDocument(log, state, ordinal, previous, document, previousPosition);
+    DataRecords.appendDocument(
+        log, state, ordinal, previous, document, previousPosition, suggestedPayload);
+    suggestedPayload = null;
     changes.add(state.updateSequence, ordinal);
     store.state.activity.markActive(state);
+    Document stored = DataRecords.unloadArchives(document);
     store.documentCache.offerDocument(
-        DataRecords.unloadArchives(document),
-        keys.getPosition(ordinal),
-        keys.getSizeBytes(ordinal));
+        stored, keys.getPosition(ordinal), keys.getSizeBytes(ordinal));
     lastChangeEndPosition = log.getEndPosition();
+    writeListener.handleWrite(state.updateSequence, stored);
   }
 
   private void checkTransition(long storedDigest, Document previous, Document next) {

@@ -9,6 +9,7 @@ import static io.purgedb.model.Encoding.writeLongs;
 import static io.purgedb.model.Encoding.writeVarLong;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.purgedb.model.Archive;
 import io.purgedb.model.Document;
@@ -16,6 +17,7 @@ import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.RuleRecords;
+import io.purgedb.storage.CompressedPayload;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.RecordBatch;
 import io.purgedb.storage.Sequences;
@@ -62,6 +64,7 @@ public final class DataRecords {
    * Appends {@code document} and those of its archives that are new.
    *
    * @param previous the state that it replaces, or null if that is unreadable
+   * @param suggestion saves the compression if it has the bytes of {@code document}
    */
   public static void appendDocument(
       Log log,
@@ -69,7 +72,8 @@ public final class DataRecords {
       int ordinal,
       @Nullable Document previous,
       Document document,
-      long previousPosition) {
+      long previousPosition,
+      @Nullable CompressedPayload suggestion) {
     long[] archiveIds = collectArchiveIds(document);
     // Most updates keep their archives, and then need no access to the archive table.
     // A new key may find the archives of a lost record at its ordinal.
@@ -109,7 +113,7 @@ public final class DataRecords {
     } else {
       ByteBuf payload = log.beginPayload();
       DocumentCodec.writeDocument(payload, stored);
-      flags |= log.isCompressionDue() ? PayloadCompression.compressPayload(payload) : 0;
+      flags |= log.isCompressionDue() ? PayloadCompression.compressPayload(payload, suggestion) : 0;
       writeLongs(metadata.writeByte(flags).writeLong(digest), archiveIds);
       if (pages.ids().length > 0) {
         writeLongs(metadata, pages.ids());
@@ -124,6 +128,20 @@ public final class DataRecords {
         flags,
         position,
         log.getSizeBytesFrom(position));
+  }
+
+  /** Returns null unless the record of {@code document}, which has no pages, is compressed. */
+  public static @Nullable CompressedPayload compressDocument(Log log, Document document) {
+    if (!PayloadCompression.isCompressible(document.getContentSizeBytes(), 0)) {
+      return null;
+    }
+    ByteBuf payload = log.beginPayload();
+    DocumentCodec.writeDocument(payload, unloadArchives(document));
+    byte[] plainBytes = ByteBufUtil.getBytes(payload);
+    int flags = PayloadCompression.compressPayload(payload);
+    return flags == 0
+        ? null
+        : new CompressedPayload(plainBytes, ByteBufUtil.getBytes(payload), flags);
   }
 
   /** Appends the record of another log for a key without records, at the free {@code ordinal}. */

@@ -4,9 +4,13 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.purgedb.storage.CompressedPayload;
 import io.purgedb.storage.ShardStore;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the payload of a DOCUMENT record as one Zstandard frame. There is no dictionary, because
@@ -74,6 +78,33 @@ public final class PayloadCompression {
     }
     payload.clear().writeBytes(codec.output, 0, frameBytes);
     return (sizeBytes <= 2 * frameBytes ? 1 : sizeBytes <= 4 * frameBytes ? 2 : 3) << FLAG_SHIFT;
+  }
+
+  /**
+   * As the other overload, but takes the frame of {@code suggestion} if that has the same bytes.
+   */
+  static int compressPayload(ByteBuf payload, @Nullable CompressedPayload suggestion) {
+    int offset = getOffset(payload);
+    if (suggestion == null
+        || !Arrays.equals(
+            payload.array(),
+            offset,
+            offset + payload.readableBytes(),
+            suggestion.plainBytes(),
+            0,
+            suggestion.plainBytes().length)) {
+      return compressPayload(payload);
+    }
+    payload.clear().writeBytes(suggestion.frame());
+    return suggestion.flags();
+  }
+
+  /** Restores a payload of another copy from its intact {@code frame}. */
+  public static CompressedPayload decompressFrame(byte[] frame, int flags) {
+    return new CompressedPayload(
+        ByteBufUtil.getBytes(decompressPayload(Unpooled.wrappedBuffer(frame), flags)),
+        frame,
+        flags);
   }
 
   /** Returns the uncompressed form of an intact payload, valid until this thread's next call. */

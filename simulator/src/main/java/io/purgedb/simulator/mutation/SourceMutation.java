@@ -26,6 +26,7 @@ public record SourceMutation(String name, String testName, List<Patch> patches) 
             NoticeMutations.MUTATIONS,
             TransferMutations.MUTATIONS,
             SegmentMutations.MUTATIONS,
+            BatchPathMutations.MUTATIONS,
             HoldMutations.MUTATIONS,
             OrderMutations.MUTATIONS)
         .flatMap(List::stream)

@@ -3,13 +3,18 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -53,6 +58,36 @@ class RetryStormTest {
     scheduler.runFor(Duration.ofSeconds(5));
 
     assertThat(reads).allMatch(read -> read.isDone() && !read.isCompletedExceptionally());
+  }
+
+  @Test
+  void fullWindowOfBulkEditsWaitsForTheQuorum() {
+    sendReadsWithoutQuorum(0);
+    List<CompletableFuture<EditResult>> edits = new ArrayList<>();
+    node.execute(
+        () ->
+            node.getWorkers()
+                .getFirst()
+                .getLoop()
+                .runAs(
+                    WorkClass.BULK,
+                    () -> IntStream.range(0, 1024).forEach(index -> edits.add(startWrite(index)))));
+    scheduler.runFor(Duration.ofMillis(900));
+
+    cluster.nodes.getLast().start();
+    scheduler.runFor(Duration.ofSeconds(5));
+
+    assertThat(edits)
+        .hasSize(1024)
+        .allMatch(edit -> edit.isDone() && !edit.isCompletedExceptionally());
+  }
+
+  private CompletableFuture<EditResult> startWrite(int index) {
+    Content content = new Content(false, "{}".getBytes(UTF_8), new byte[0]);
+    return node.getDocuments()
+        .edit(
+            cluster.getDatabase(),
+            new Edit.Update(("document" + index).getBytes(UTF_8), null, content));
   }
 
   /** Returns before the reads time out. */
