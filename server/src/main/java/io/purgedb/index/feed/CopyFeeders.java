@@ -1,9 +1,9 @@
 package io.purgedb.index.feed;
 
-import io.purgedb.storage.ShardStore;
 import io.purgedb.index.segment.IndexResources;
 import io.purgedb.model.Document;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -73,7 +73,8 @@ public final class IndexFeeder {
     this.checkpoint = new IndexCheckpoint(copy, indexId, analyzer.getTermVersion());
     this.dependsOnContent = analyzer.dependsOnContent();
     // A view maps its batches far too slowly for other indexes to wait for it.
-    this.siblings = analyzer.mapsDocuments() ? new CopyFeeders(resources, null) : siblings;
+    this.siblings =
+        analyzer.mapsDocuments() ? new CopyFeeders(resources, siblings.peers) : siblings;
     this.invalidationListener = invalidationListener;
     this.state = isRebuild ? State.REBUILDING : State.OPENING;
     this.commits = new FeederCommits(this, copy, consumer, checkpoint);

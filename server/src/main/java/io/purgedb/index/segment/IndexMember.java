@@ -108,6 +108,12 @@ public final class IndexMember implements IndexConsumer {
   void recordImport(SegmentImport.Changes changes) {
     importedSequence = changes.emptySection().updateSequence();
     excludedOrdinals = changes.excludedOrdinals();
+    // The index no longer has its former result for a changed document.
+    analyzer.discardRemovedKeys(
+        key -> {
+          int ordinal = copy.findOrdinal(key);
+          return ordinal < 0 || copy.getUpdateSequence(ordinal) > position.updateSequence();
+        });
   }
 
   /** Returns the section of a segment that has the member's states as of {@code updateSequence}. */

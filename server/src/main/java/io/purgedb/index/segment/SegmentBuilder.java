@@ -112,6 +112,9 @@ final class SegmentBuilder {
 
   /** A segment that is being written. */
   final class Build {
+    /** See {@link Analyzer#isPlaceholderTerm}. */
+    boolean hasPlaceholderTerm;
+
     private final RegionWriter output;
     private final int[] sources;
 
@@ -164,6 +167,7 @@ final class SegmentBuilder {
       int firstNumber = merger.getFirstNumber();
       if (firstNumber != PostingCursor.END && isOrderedByTerm) {
         orderedSources[writer.addDocumentTerm(next)] = sources[firstNumber];
+        hasPlaceholderTerm |= analyzer.isPlaceholderTerm(next.term, next.termOffset);
       } else if (firstNumber != PostingCursor.END) {
         writer.addTerm(next, merger, outputCount);
       }

@@ -144,6 +144,9 @@ public final class SegmentExport {
         isBuilt = true;
       }
     }
+    if (build.hasPlaceholderTerm) {
+      throw new IOException("a document could not be analyzed here, but may be on another node");
+    }
     byte[] bytes =
         ByteBufUtil.getBytes(
             unsentBytes.readSlice(Math.min(chunkBytes, unsentBytes.readableBytes())));

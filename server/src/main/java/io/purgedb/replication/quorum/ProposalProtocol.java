@@ -101,7 +101,9 @@ final class ProposalProtocol {
     boolean hasFence = request.fenceVersion() != LeaseFence.UNCHECKED;
     CompressedPayload payload = request.payload();
     writeShard(
-        buffer.writeByte(entry.index() | (hasFence ? FENCE_FLAG : 0) | (payload == null ? 0 : PAYLOAD_FLAG)), request.shard());
+        buffer.writeByte(
+            entry.index() | (hasFence ? FENCE_FLAG : 0) | (payload == null ? 0 : PAYLOAD_FLAG)),
+        request.shard());
     writeKey(buffer, request.key());
     Encoding.writeVarLong(buffer.writeLong(request.expectedDigest()), request.ruleDigest());
     Vote.write(buffer.writeLong(request.requestId()), request.proposerVote());
@@ -134,11 +136,20 @@ final class ProposalProtocol {
           DocumentCodec.readDocument(Unpooled.wrappedBuffer(payload.plainBytes()), key);
       mutation = ((Mutation.AddLeaf) mutation).withContent(result.leaves().getFirst().content());
     }
-    long fenceVersion = (indexAndFlags & FENCE_FLAG) != 0 ? Encoding.readVarLong(buffer) : LeaseFence.UNCHECKED;
+    long fenceVersion =
+        (indexAndFlags & FENCE_FLAG) != 0 ? Encoding.readVarLong(buffer) : LeaseFence.UNCHECKED;
     return new Entry(
         indexAndFlags & ~(FENCE_FLAG | PAYLOAD_FLAG),
         new ProposeRequest(
-            shard, key, expectedDigest, ruleDigest, requestId, vote, mutation, fenceVersion, payload));
+            shard,
+            key,
+            expectedDigest,
+            ruleDigest,
+            requestId,
+            vote,
+            mutation,
+            fenceVersion,
+            payload));
   }
 
   private static void writeOutcome(ByteBuf buffer, Outcome outcome) {

@@ -58,6 +58,10 @@ final class SegmentMutations {
               "SegmentTransferTest#importReplacesTheStatesThatTheTargetHadIndexed",
               new Patch(IMPORT, "= changes.staleOrdinals;", "= IntList.of();")),
           new SourceMutation(
+              "SEGMENT_HAS_ABORTED_DOCUMENT",
+              "SegmentTransferTest#sourceSendsNoViewWhoseMapFunctionWasAborted",
+              new Patch(EXPORT, "build.hasPlaceholderTerm", "false")),
+          new SourceMutation(
               "SEGMENT_OF_OTHER_TERM_VERSION",
               "SegmentTransferTest#sourceWithAnotherTermVersionSendsNoSegment",
               new Patch(SENDER, "analyzer.getTermVersion() != request.termVersion()", "false")));

@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,6 @@ final class IndexPairFixture {
   static final ShardId OTHER_SHARD = new ShardId(1, 1);
   static final long TEXT_INDEX = 7;
   static final long JSON_INDEX = 8;
-  static final List<Long> INDEX_IDS = List.of(IndexManager.ID_INDEX, TEXT_INDEX, JSON_INDEX);
   static final Duration ERASURE_DEADLINE = Duration.ofSeconds(50);
 
   private static final StoreConfig STORE_CONFIG =
@@ -220,7 +220,9 @@ final class IndexPairFixture {
     /** Compares every posting of every index with the documents, as {@code verify} does. */
     void assertIndexesMatchDocuments() {
       ShardStore copy = getCopy();
-      for (long indexId : INDEX_IDS) {
+      List<Long> indexIds = new ArrayList<>(List.of(IndexManager.ID_INDEX));
+      definitions.forEach(definition -> indexIds.add(definition.id()));
+      for (long indexId : indexIds) {
         IndexAudit audit =
             scheduler.await(indexes.getQueries().startAudit(copy, indexId, 0, 100_000, 0));
         for (String id : keysById.keySet()) {

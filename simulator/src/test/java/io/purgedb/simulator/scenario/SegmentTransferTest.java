@@ -5,7 +5,10 @@ import static io.purgedb.simulator.scenario.IndexPairFixture.OTHER_SHARD;
 import static io.purgedb.simulator.scenario.IndexPairFixture.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.feed.SegmentProtocol;
+import io.purgedb.index.view.ViewDefinition;
+import io.purgedb.script.Script;
 import io.purgedb.simulator.cluster.Messages;
 import io.purgedb.simulator.scenario.IndexPairFixture.Peer;
 import java.time.Duration;
@@ -23,6 +26,7 @@ class SegmentTransferTest {
 
   private static final String NEW_WORD = "bqznew";
   private static final String LAST_WORD = "zqzlast";
+  private static final long VIEW_INDEX = 9;
   private static final int OTHER_COUNT = 31;
 
   private IndexPairFixture fixture;
@@ -207,6 +211,50 @@ class SegmentTransferTest {
     fixture.runForSeconds(2);
 
     assertThat(target.searchIds(OLD_WORD)).containsExactly(ID);
+  }
+
+  @SeededTest
+  void targetTakesTheRowsOfAView(long seed) {
+    startWithView(seed, "function (doc) { emit(doc.text, 1); emit(doc._id, 2); }");
+
+    receiveAllDocuments();
+    target.isReceivingRecords = false;
+    fixture.runForSeconds(2);
+
+    // Each document has an id and two rows.
+    assertThat(target.indexes.getImportedDocumentCount()).isEqualTo(3 * (OTHER_COUNT + 1));
+    target.assertIndexesMatchDocuments();
+    target.purgeDocument(ID);
+    fixture.scheduler.await(target.indexes.getErasure().compact(SHARD.databaseId()));
+    assertThat(target.indexes.findStatus(target.getCopy(), VIEW_INDEX).documentCount())
+        .isEqualTo(OTHER_COUNT);
+    assertThat(target.indexDisk.containsText(ID)).isFalse();
+  }
+
+  @SeededTest
+  void sourceSendsNoViewWhoseMapFunctionWasAborted(long seed) {
+    startWithView(
+        seed,
+        "function (doc) { for (var n = doc._id == 'visit' ? 10001 : 1; n > 0; n--) emit(n, 1); }");
+
+    receiveAllDocuments();
+    target.isReceivingRecords = false;
+    fixture.runForSeconds(2);
+
+    assertThat(target.indexes.getImportedDocumentCount()).isEqualTo(OTHER_COUNT + 1);
+  }
+
+  private void startWithView(long seed, String mapFunction) {
+    startCluster(seed);
+    ViewDefinition view = new ViewDefinition(mapFunction, Script.NO_MODULES, "_sum", true, false);
+    for (Peer peer : List.of(source, target)) {
+      peer.definitions =
+          List.of(
+              new IndexDefinition(
+                  VIEW_INDEX, "_design/c", "view", IndexDefinition.Type.VIEW, view.formatFields()));
+      peer.updateIndexes();
+    }
+    writeDocuments();
   }
 
   @SeededTest
