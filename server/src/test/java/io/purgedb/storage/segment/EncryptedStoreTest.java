@@ -102,6 +102,11 @@ final class EncryptedStoreTest {
           copyDiskWithKeys(formerKeys).findFilesContaining("qzformer").contains(readySegment);
     }
     assertThat(hasFoundFormerRecord).isTrue();
+
+    fixture.purge("id");
+    fixture.scheduler.runFor(Duration.ofSeconds(5));
+
+    assertThat(fixture.fileSystem.containsText("qzformer")).isFalse();
   }
 
   @ParameterizedTest
