@@ -385,6 +385,16 @@ public final class DocumentSet {
       Bitmaps.setBits(convertToBitmap(), added, first, last, base);
     }
 
+    /** As {@link #addNumbers} for any order. The result is a bitmap. */
+    public void addUnsorted(int[] added, int count) {
+      long[] bitmap = convertToBitmap();
+      for (int index = 0; index < count; index++) {
+        if (added[index] >= start && added[index] < end) {
+          Bitmaps.setBit(bitmap, added[index] - base);
+        }
+      }
+    }
+
     public void addBitmap(BitmapSource source) throws IOException {
       long[] bitmap = convertToBitmap();
       long[] block = new long[Math.min(BLOCK_WORD_COUNT, bitmap.length)];

@@ -72,9 +72,23 @@ final class CandidateBatch {
   int scanDocuments(RankedPart part, int start) throws IOException {
     int count = part.documents.listMembers(start, PostingCursor.END, numbers);
     int end = count == numbers.length ? numbers[count - 1] + 1 : PostingCursor.END;
+    SortOrder.Position threshold = getThreshold.get();
+    if (!part.hasScores && threshold != null) {
+      count = retainKeyPrefixes(part.keyPrefixes, count, threshold.documentKey().high() >>> 48);
+    }
     Arrays.fill(scores, 0, count, part.hasScores ? 0 : 1);
     visitBest(part, addLists(part, count, 0, -1));
     return end;
+  }
+
+  private int retainKeyPrefixes(char[] keyPrefixes, int count, long maxPrefix) {
+    int keptCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (keyPrefixes[numbers[index]] <= maxPrefix) {
+        numbers[keptCount++] = numbers[index];
+      }
+    }
+    return keptCount;
   }
 
   /**

@@ -75,9 +75,14 @@ final class ColumnScan {
   DocumentSet collectEntries(long startEntry, long endEntry, DocumentSet scope) throws IOException {
     DocumentSet.Builder found = scope.createBuilder();
     int[] numbers = buffer;
+    boolean isDense = endEntry - startEntry > (scope.end - scope.start) / Long.SIZE;
     for (long entry = startEntry; entry < endEntry; ) {
       int count = column.readEntries(entry, endEntry, numbers);
       entry += count;
+      if (isDense) {
+        found.addUnsorted(numbers, count);
+        continue;
+      }
       int keptCount = 0;
       for (int index = 0; index < count; index++) {
         int number = numbers[index];
@@ -88,7 +93,7 @@ final class ColumnScan {
         found.addNumber(numbers[index]);
       }
     }
-    return found.build();
+    return isDense ? found.buildIntersection(scope) : found.build();
   }
 
   /** Adds the values of {@code matches} to {@code facets}. */
@@ -136,7 +141,8 @@ final class ColumnScan {
     matches.visitWindows(
         ValueColumnReader.BUFFER_LENGTH,
         (numbers, numberCount) -> {
-          for (int position = 0; position < numberCount; position++) {
+          int otherCount = column.countSingleRanks(numbers, numberCount, counts);
+          for (int position = 0; position < otherCount; position++) {
             int count = column.readRanks(numbers[position], ranks);
             if (count == 1) {
               counts[ranks[0]]++;

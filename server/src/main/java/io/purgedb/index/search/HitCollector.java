@@ -175,7 +175,7 @@ final class HitCollector {
       possibleCount += part.getPossibleMatches().getSize();
     }
     long scoreCount = needsVisits() ? possibleCount : 0;
-    if (skipsDocuments()) {
+    if (skipsDocuments() && request.facets().isEmpty()) {
       // A single list is scored in about one page for each hit.
       boolean skipsPages = frequencies.length == 1 && !request.mayTakeLong();
       long scannedCount =
@@ -198,7 +198,7 @@ final class HitCollector {
   }
 
   private boolean skipsDocuments() {
-    return isScoreOrder && request.limit() > 0 && request.facets().isEmpty();
+    return isScoreOrder && request.limit() > 0;
   }
 
   HitCollector collectHits() throws IOException {
@@ -206,7 +206,10 @@ final class HitCollector {
     long documentCount = 0;
     for (PartMatches part : parts) {
       CountedPart counted = countMatches(part);
-      if (!counted.documents.isEmpty() && needsVisits()) {
+      if (!counted.documents.isEmpty() && !request.facets().isEmpty()) {
+        countFacets(counted);
+      }
+      if (!counted.documents.isEmpty() && request.limit() > 0) {
         countedParts.add(counted);
         documentCount += counted.documents.getSize();
       }
@@ -285,12 +288,6 @@ final class HitCollector {
   }
 
   private void visitPart(CountedPart counted) throws IOException {
-    if (!request.facets().isEmpty()) {
-      countFacets(counted);
-    }
-    if (request.limit() == 0) {
-      return;
-    }
     PartMatches part = counted.part;
     SegmentReader segment = part.findSegmentReader();
     if (!order.startsWithField()) {

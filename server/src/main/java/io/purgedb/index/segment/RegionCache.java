@@ -120,6 +120,10 @@ final class RegionCache {
       return (long[]) findValue(offset);
     }
 
+    @Nullable FieldTerms findTerms(long key) {
+      return (FieldTerms) findValue(key);
+    }
+
     private @Nullable Object findValue(long offset) {
       synchronized (RegionCache.this) {
         Entry entry = entries.get(offset);
@@ -137,7 +141,7 @@ final class RegionCache {
      */
     boolean recordMiss(long offset, int length, long readBytes) {
       synchronized (RegionCache.this) {
-        if (isClosed || length + ENTRY_OVERHEAD_BYTES > capacityBytes / MIN_ENTRY_COUNT) {
+        if (!acceptsLength(length)) {
           return false;
         }
         if (missSlots.length == 0) {
@@ -153,6 +157,10 @@ final class RegionCache {
       }
     }
 
+    private boolean acceptsLength(int length) {
+      return !isClosed && length <= capacityBytes / MIN_ENTRY_COUNT - ENTRY_OVERHEAD_BYTES;
+    }
+
     void addBytes(long offset, byte[] bytes) {
       addValue(offset, bytes, bytes.length);
     }
@@ -161,9 +169,10 @@ final class RegionCache {
       addValue(offset, words, words.length * Long.BYTES);
     }
 
-    private void addValue(long offset, Object value, int length) {
+    /** {@code length} is the heap size of {@code value}. */
+    void addValue(long offset, Object value, int length) {
       synchronized (RegionCache.this) {
-        if (!isClosed && !entries.containsKey(offset)) {
+        if (acceptsLength(length) && !entries.containsKey(offset)) {
           Entry entry = new Entry(this, offset, value, length + ENTRY_OVERHEAD_BYTES);
           evictEntries(capacityBytes - entry.sizeBytes);
           entries.put(offset, entry);

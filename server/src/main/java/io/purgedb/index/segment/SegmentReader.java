@@ -73,6 +73,22 @@ public final class SegmentReader implements PartReader, RegionReader {
     if (query.isExact() && !segment.mightContainStem(query.stemHash)) {
       return;
     }
+    FieldTerms fieldTerms =
+        query.maxEditCount > 0 ? FieldTerms.findTerms(segment, this, query) : null;
+    if (fieldTerms == null) {
+      scanDictionary(query, visitor);
+      return;
+    }
+    SegmentCursor cursor = new SegmentCursor(segment, this);
+    fieldTerms.visitMatches(
+        query.createMatcher(),
+        (term, length) -> {
+          cursor.seekTerm(term, length);
+          visitor.visitTerm(TermQuery.getFieldHash(term, 0, length), createPostings(cursor));
+        });
+  }
+
+  private void scanDictionary(TermQuery query, TermVisitor visitor) throws IOException {
     SegmentCursor cursor =
         new SegmentCursor(segment, query.isExact() ? this : new Sequential(this));
     TermMatcher matcher = query.createMatcher();

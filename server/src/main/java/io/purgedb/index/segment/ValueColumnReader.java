@@ -177,6 +177,40 @@ public final class ValueColumnReader {
     return count > 0 && ranks[0] == column.valueCount() ? OVERFLOW : count;
   }
 
+  /**
+   * Counts by rank those of the first {@code count} ascending {@code numbers} that certainly have
+   * one value. It moves the others to the front, and returns their count.
+   */
+  public int countSingleRanks(int[] numbers, int count, int[] countsByRank) throws IOException {
+    if (column.slotCount() != 1) {
+      return count;
+    }
+    int width = slotWidth;
+    int mask = ~(-1 << width);
+    int otherCount = 0;
+    for (int index = 0; index < count; ) {
+      int page = numbers[index] / ValueColumn.DOCUMENTS_PER_PAGE;
+      if (page != columnPage) {
+        loadColumnPage(page);
+      }
+      byte[] bytes = columnWindow.bytes;
+      int offset = columnStart;
+      int firstNumber = page * ValueColumn.DOCUMENTS_PER_PAGE;
+      for (;
+          index < count && numbers[index] - firstNumber < ValueColumn.DOCUMENTS_PER_PAGE;
+          index++) {
+        int bit = (numbers[index] - firstNumber) * width;
+        int rank = ((int) (Bytes.getLong(bytes, offset + (bit >>> 3)) >>> (bit & 7)) & mask) - 1;
+        if (rank >= 0 && rank < countsByRank.length) {
+          countsByRank[rank]++;
+        } else {
+          numbers[otherCount++] = numbers[index];
+        }
+      }
+    }
+    return otherCount;
+  }
+
   private void loadColumnPage(int page) throws IOException {
     int documentBits = column.slotCount() * slotWidth;
     int fullBytes = ValueColumn.DOCUMENTS_PER_PAGE * documentBits / Byte.SIZE;
