@@ -34,11 +34,12 @@ class ScenarioTest {
             + " --healthy-seconds=2 --fault-seconds=2 --report-only",
         "regions --documents=2000 --shards=8 --rate=500 --connections=32 --warmup-seconds=1"
             + " --lag-seconds=2 --fault-seconds=1 --report-only",
-        "topology --documents=5000 --shards=16 --rate=1000 --warmup-seconds=4 --report-only",
         "clinics --clinics=60 --documents=6000 --shards=4 --first-syncs=20 --feeds=120 --feeds-per-clinic=4"
             + " --write-rate=200 --read-rate=200 --phase-seconds=2 --report-only",
         "rolling-upgrade --documents=2000 --shards=8 --rate=200 --connections=32 --warmup-seconds=1 --report-only",
-        "hot-document --updates=1200"
+        "hot-document --updates=1200",
+        // It has the most nodes, so it runs when the other steps of bin/test have ended.
+        "topology --documents=5000 --shards=16 --rate=1000 --warmup-seconds=4 --report-only"
       })
   void scenarioPasses(String arguments) {
     assertScenarioPasses(arguments);
