@@ -10,11 +10,13 @@ import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestDatabase;
 import io.purgedb.system.harness.TestDocument;
 import io.purgedb.system.harness.TestNode;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -31,6 +33,7 @@ import tools.jackson.databind.JsonNode;
 final class ReleaseUpgradeScenario extends RollingRestartScenario {
   private static final Duration SEARCH_PERIOD = Duration.ofMillis(20);
   private static final int STABLE_DOCUMENT_COUNT = 16;
+  private static final int ATTACHMENT_BYTES = 20_000;
 
   @Parameters(
       paramLabel = "OLD_CHECKOUT",
@@ -146,6 +149,27 @@ final class ReleaseUpgradeScenario extends RollingRestartScenario {
               current -> current.required("state").stringValue().equals("erased"));
       assertThat(receipt.required("purged_count").asInt()).as("%s", receipt).isEqualTo(1);
     }
+    cluster.getNodes().forEach(node -> checkLargeAttachment(cluster, node, database));
+  }
+
+  /** Under a standing selector order, the chunks of an attachment carry their write's mutation. */
+  private void checkLargeAttachment(TestCluster cluster, TestNode node, TestDatabase database) {
+    String id = "scan" + stepCount++;
+    String path = database.getPath(id + "/image");
+    byte[] content = new byte[ATTACHMENT_BYTES];
+    new Random(stepCount).nextBytes(content);
+    assertThat(
+            node.getEndpoint()
+                .sendBytes("PUT", path, BodyPublishers.ofByteArray(content))
+                .statusCode())
+        .as("status of PUT %s through %s", path, node)
+        .isEqualTo(201);
+    for (TestNode reader : cluster.getNodes()) {
+      assertThat(reader.getEndpoint().sendBytes("GET", path, BodyPublishers.noBody()).body())
+          .as("%s through %s", path, reader)
+          .isEqualTo(content);
+    }
+    node.sendRequest("POST", database.getPath("_purge"), Map.of(id, "*")).expectStatus(201);
   }
 
   private static String submitOrder(
