@@ -19,3 +19,4 @@ and a restore reports no conflict for a leaf with such an ancestor. The hash is 
 and the replication protocol carries nothing else. The restore lists the document, and omits it unless the operator keeps it.
 
 **Tests.** `TimelinesTest.purgeOfAReplicatedRevisionIsNoConflictWithItsBackup` and `purgeOfAReplicatedRevisionIsNoConflictWithAStemmedBackup`.
+`expectedFailurePurgeOfAReplicatedRevisionIsNoConflictWithAStemmedBackupThatHasAToken` shows the case with a token, which an independent test reproduced on real processes (T703). A fix needs a second hash in the leaf, which a standby of 0.6.0 cannot decode.

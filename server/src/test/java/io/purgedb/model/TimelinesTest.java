@@ -164,6 +164,28 @@ class TimelinesTest {
     }
   }
 
+  /** A leaf has one marker, so the hash of a creation token excludes that of the root. */
+  @Test
+  void expectedFailurePurgeOfAReplicatedRevisionIsNoConflictWithAStemmedBackupThatHasAToken() {
+    int creationHash = TreeMarkers.hashCreationToken(Documents.ID, "token");
+    Document created =
+        applyEdits(
+            ABSENT,
+            new Edit.Update(
+                Documents.ID, null, createUpdate(null, 1).content(), null, creationHash));
+    Verdict.Admitted push =
+        (Verdict.Admitted)
+            EditRules.evaluate(ABSENT, createReplicate(created.getWinner().revision()), 1000, true);
+    Document pushed = ((Mutation.AddLeaf) push.mutation()).withContentStamp(1).applyTo(ABSENT);
+    Document purged = applyEdits(pushed, PURGE);
+    assertThat(mergeClusters(purged, created).droppedLeaves()).isEmpty();
+
+    RestoreMerge merge = mergeClusters(purged, Documents.updateWinner(created, 200, 5));
+
+    assertThat(merge.state().leaves()).isEmpty();
+    KnownBugs.expectFailure("N410", () -> assertThat(merge.droppedLeaves()).isEmpty());
+  }
+
   @Test
   void documentFromBeforeTheUpgradeIsAConflictOnlyIfNoPurgeFoundIt() {
     Document upgraded = Documents.toLegacyLeaves(applyEdits(ABSENT, CREATE));
