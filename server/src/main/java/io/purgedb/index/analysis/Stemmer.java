@@ -33,7 +33,9 @@ final class Stemmer {
       terms.keys[keyIndex] = entry.stemFirst;
       terms.keys[keyIndex + 1] = entry.stemSecond;
     } else if (!terms.isSeparator(termIndex)) {
-      terms.setWord(termIndex, stemWord(terms.getWord(termIndex)));
+      String word = terms.getWord(termIndex);
+      terms.setWord(
+          termIndex, stemWord(terms.mayBeNonAscii(termIndex) ? AccentFolder.foldWord(word) : word));
       if (second != TermList.EXTERNAL && terms.keys[keyIndex + 1] != TermList.EXTERNAL) {
         cache[slot] = new Entry(first, second, terms.keys[keyIndex], terms.keys[keyIndex + 1]);
       }
@@ -41,10 +43,11 @@ final class Stemmer {
   }
 
   /** A word with a digit is a code or a measurement, and keeps its ending. */
-  private String stemWord(String word) {
-    String folded = AccentFolder.foldWord(word);
-    if (folded.chars().anyMatch(Character::isDigit)) {
-      return folded;
+  private String stemWord(String folded) {
+    for (int index = 0; index < folded.length(); index++) {
+      if (Character.isDigit(folded.charAt(index))) {
+        return folded;
+      }
     }
     SnowballStemmer stemmer = createStemmer.get();
     stemmer.setCurrent(folded);

@@ -98,8 +98,8 @@ public enum WordForm {
     boolean isComplete = true;
     for (int index = start; index < terms.count; index++) {
       String word = terms.getWord(index);
-      boolean isLatin = word.chars().allMatch(letter -> letter >= 'a' && letter <= 'z');
-      String code = phoneticEncoder != null && isLatin ? phoneticEncoder.apply(word) : "";
+      String code =
+          phoneticEncoder != null && hasOnlyLatinLetters(word) ? phoneticEncoder.apply(word) : "";
       if (code.isBlank()) {
         terms.setSeparator(index);
         isComplete = false;
@@ -108,5 +108,14 @@ public enum WordForm {
       }
     }
     return isComplete;
+  }
+
+  private static boolean hasOnlyLatinLetters(String word) {
+    for (int index = 0; index < word.length(); index++) {
+      if (word.charAt(index) < 'a' || word.charAt(index) > 'z') {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -143,8 +144,18 @@ class IndexReplacementTest {
   @Test
   void switchWaitsForTheSlowestCopy() {
     startLongReplacement();
-    cluster.getProcess(0).setMaxOffloadDelay(Duration.ZERO);
-    cluster.getProcess(1).setMaxOffloadDelay(Duration.ZERO);
+    List<Integer> firstCopyNodeIds =
+        cluster.getDatabase().placement().stream().map(List::getFirst).toList();
+    int slowNodeId =
+        IntStream.range(0, NODE_COUNT)
+            .filter(nodeId -> !firstCopyNodeIds.contains(nodeId))
+            .findFirst()
+            .orElseThrow();
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      cluster
+          .getProcess(nodeId)
+          .setMaxOffloadDelay(Duration.ofMillis(nodeId == slowNodeId ? 400 : 0));
+    }
     cluster.scheduler.runUntil(() -> countIndexes(Role.FORMER) == 0);
 
     long indexId =
@@ -153,7 +164,7 @@ class IndexReplacementTest {
             .findFirst()
             .orElseThrow()
             .id();
-    for (Worker worker : cluster.getWorkers(2)) {
+    for (Worker worker : cluster.getWorkers(slowNodeId)) {
       worker
           .getParts()
           .store()
