@@ -52,10 +52,8 @@ final class NextReleaseBuild {
               "metadata.addListener(state -> " + IS_RAISED + " = state.hasFeatureLevel(8)); %s"),
           new Patch(
               "transport/MessageSender",
-              "buffer.writeByte(kind)",
-              "(kind == REQUEST && "
-                  + IS_RAISED
-                  + " ? buffer.writeByte(127) : buffer).writeByte(kind)"),
+              "long fenceVersion =",
+              "if (kind == REQUEST && " + IS_RAISED + ") buffer.writeByte(127); %s"),
           new Patch(
               "transport/Rpc",
               "int kind = message",
