@@ -98,6 +98,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Query routing](query-routing.md)
 - [Positions and ranking](ranking.md)
 - [Score bounds, bitmaps and the execution of a search](search-execution.md)
+- [A cache for searches, and what else lowered their CPU](search-cache.md)
 - [Searches as clinicians type them](clinical-search.md)
 - [An oracle and a second engine check the searches](search-checks.md)
 - [One read of a record for all indexes](shared-index-reads.md)

@@ -6,6 +6,8 @@ And do 21.7M documents, those of the fullest of sixty nodes, still fit in 24 GB?
 **Result. The target is missed.** At the main job's rate, a search takes 5.6 ms. In a closed loop it takes 4.9 ms against 10.5 in release 0.6.0, and at 100 a second 9.2 against 12.3.
 The gain is thus 1.3 to 2.2 times, not five. The node serves the main job's rate on 3 cores with a p99 of at most 34 ms, but without its reads and writes. The documents fit: 19.2 GB after a load (calculated).
 
+[A cache](search-cache.md) was built afterwards.
+
 ## Method
 
 Release 0.6.0 (`403b7933`) ran without encryption, which it lacks, and `1e72953f` with it. Each had one node with 4 workers, `q=7`, 20M `clinical` documents of 400 B, compression always on, `-Xmx12g` and `-XX:ActiveProcessorCount=8`.
