@@ -194,8 +194,9 @@ final class IndexPairFixture {
 
     /** Merges the state that {@code peer} has, as a record transfer would store it. */
     void receiveDocument(Peer peer, String id) {
+      Document incoming = peer.loadDocument(id);
       Document previous = loadDocument(id);
-      storeDocument(id, previous, previous.merge(peer.loadDocument(id)));
+      storeDocument(id, previous, previous.merge(incoming));
       transferredSequence = getCopy().getUpdateSequence();
     }
 
