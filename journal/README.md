@@ -45,6 +45,8 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Forwarded and hedged reads](forwarded-reads.md)
 - [Searches during a heal, and the rebuild of a node](heal-and-rebuild.md)
 - [Rebuilds and moves by stored records](record-transfer.md)
+- [Index segments for a new copy](segment-transfer.md)
+- [The batch path: what a load can save](batch-path.md)
 - [Nodes that return after they were declared lost](lost-nodes.md)
 - [Two copies that lost saved state](lost-state.md)
 - [Documents with many conflicts or covers](many-conflicts.md)

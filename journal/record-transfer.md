@@ -129,14 +129,6 @@ It reads each worker's log once with the scrubber's scan, shared by the copies o
 
 The full `verify` is unchanged, and not sequential. In the same run it took 66 s, and 181 µs for each copy. An earlier profile of 0.6.0 had 44 µs with other settings, so the new audits of pairs and values need a profile.
 
-## Next: index segments
+## What followed
 
-A prototype copied text and field segments for 0.4 µs instead of building them for 30, and extracted one shard of three for 7.5. The design that fits this protocol:
-
-1. A second method beside `FETCH_RECORDS` (ids 8 to 13 are unused), called by an index that is `building`, after its copy's records and with its purge checkpoint registered. It needs equal term versions, and reads the source with which the copy is current.
-2. The source merges the live documents of one shard into a new segment, in the stream. It never sends a file, which holds other shards and purged terms. The segment names keys and digests instead of ordinals.
-3. The target stages it in the index's directory, and maps keys to its ordinals. A document is live only if the target holds that digest. If the target has a cover that the indexed state lacks, it rewrites the segment before installing it.
-4. The segment's purge sequence is the target's at the request, so erasure deadlines count from then. An audit erases staged segments, and cancels the transfers that began before it.
-5. The feeder then scans from sequence 0, and skips the ordinals that the segment made live. That covers the merged documents and every later change, and is also the fallback if the source dies.
-
-The batch path for `_bulk_docs` was not built. A `RecordBatch` is its natural message: the proposer compresses once, and its peers append.
+[Index segments](segment-transfer.md) are now transferred too, and [the batch path](batch-path.md) compresses a write once.

@@ -127,7 +127,7 @@ public final class JsonTrees {
 
   /**
    * Returns an object of the included members, or null if there is none. The parser would decode
-   * every byte of the others; see journal/shared-index-reads.md.
+   * every byte of the others; see journal/batch-path.md.
    */
   private static byte @Nullable [] extractMembers(byte[] object, Predicate<String> isIncluded) {
     JsonOffsets offsets = new JsonOffsets(object);
