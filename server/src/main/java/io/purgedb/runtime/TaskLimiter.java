@@ -1,14 +1,21 @@
 package io.purgedb.runtime;
 
+import io.purgedb.runtime.scheduler.TenantIds;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Runs asynchronous tasks of one event loop in order, a limited number at a time. */
 public final class TaskLimiter {
-  private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
+  /** In the order of their turns. No queue is empty. */
+  private final SequencedMap<Long, ArrayDeque<Runnable>> queuesByTenantId = new LinkedHashMap<>();
+
   private final ArrayDeque<Runnable> urgentQueue = new ArrayDeque<>(0);
   private final int maxRunningCount;
+  private int queuedCount;
   private int runningCount;
   private boolean isDraining;
 
@@ -17,7 +24,7 @@ public final class TaskLimiter {
   }
 
   public int getQueuedCount() {
-    return queue.size() + urgentQueue.size();
+    return queuedCount;
   }
 
   public boolean isIdle() {
@@ -26,12 +33,12 @@ public final class TaskLimiter {
 
   /** Runs {@code task} now if the limit allows it. The caller bounds the number of its tasks. */
   public <T> CompletableFuture<T> submitTask(Supplier<CompletableFuture<T>> task) {
-    return submitTask(false, task);
+    return submitTask(TenantIds.ALL, false, task);
   }
 
-  /** As the other overload. An urgent task precedes the waiting tasks that are not urgent. */
+  /** As the other overload. The tenants take turns, and an urgent task precedes all waiting tasks that are not urgent. */
   public <T> CompletableFuture<T> submitTask(
-      boolean isUrgent, Supplier<CompletableFuture<T>> task) {
+      long tenantId, boolean isUrgent, Supplier<CompletableFuture<T>> task) {
     CompletableFuture<Void> start = new CompletableFuture<>();
     CompletableFuture<T> result =
         start
@@ -41,7 +48,11 @@ public final class TaskLimiter {
                   runningCount--;
                   drainQueue();
                 });
-    (isUrgent ? urgentQueue : queue).add(() -> start.complete(null));
+    // A task that can start now needs no queue of its tenant.
+    boolean skipsTurns = isUrgent || (queuedCount == 0 && runningCount < maxRunningCount);
+    (skipsTurns ? urgentQueue : queuesByTenantId.computeIfAbsent(tenantId, _ -> new ArrayDeque<>()))
+        .add(() -> start.complete(null));
+    queuedCount++;
     drainQueue();
     return result;
   }
@@ -51,9 +62,18 @@ public final class TaskLimiter {
       isDraining = true;
       while (runningCount < maxRunningCount && getQueuedCount() > 0) {
         runningCount++;
-        (urgentQueue.isEmpty() ? queue : urgentQueue).remove().run();
+        queuedCount--;
+        (urgentQueue.isEmpty() ? takeNextTurn() : urgentQueue.remove()).run();
       }
       isDraining = false;
     }
+  }
+
+  private Runnable takeNextTurn() {
+    Map.Entry<Long, ArrayDeque<Runnable>> first = queuesByTenantId.pollFirstEntry();
+    if (first.getValue().size() > 1) {
+      queuesByTenantId.putLast(first.getKey(), first.getValue());
+    }
+    return first.getValue().remove();
   }
 }

@@ -38,6 +38,16 @@ class QueryQueueTest {
   }
 
   @Test
+  void searchOfAnotherTenantPrecedesTheWaitingSearches() {
+    IntStream.range(0, SEARCH_COUNT)
+        .forEach(index -> startSearch(index, new QueryTicket(false, () -> false, 2)));
+
+    fixture.await(startSearch(SEARCH_COUNT, new QueryTicket(false, () -> false, 3)));
+
+    assertThat(answeredIndexes).hasSizeLessThan(SEARCH_COUNT / 4);
+  }
+
+  @Test
   void cancelledSearchesLeaveTheQueueUnread() {
     AtomicBoolean isCancelled = new AtomicBoolean();
     QueryTicket ticket = new QueryTicket(false, isCancelled::get, 0);

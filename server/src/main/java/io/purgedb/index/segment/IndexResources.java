@@ -120,7 +120,7 @@ public final class IndexResources {
   private <T> CompletableFuture<T> submitBounded(
       QueryTicket ticket, Supplier<CompletableFuture<T>> task) {
     return queries.getQueuedCount() < MAX_QUEUED_QUERY_COUNT
-        ? queries.submitTask(ticket.isContinuation(), task)
+        ? queries.submitTask(ticket.tenantId(), ticket.isContinuation(), task)
         : CompletableFuture.failedFuture(
             DatabaseException.createUnavailable(
                 MAX_QUEUED_QUERY_COUNT + " index queries are waiting."));
