@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class LeaseRead {
   private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(50).toNanos();
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** How long a quorum waits for the other responsive nodes, which may know of its removal. */
@@ -27,9 +28,12 @@ final class LeaseRead {
   private final DatabaseInfo database;
   private final Set<Integer> polledIds = new TreeSet<>();
   private final Set<Integer> finishedIds = new TreeSet<>();
+  private final Set<Integer> failedIds = new TreeSet<>();
   private final Set<Integer> provenIds = new TreeSet<>();
   private final Set<Integer> validatedIds = new TreeSet<>();
   private final CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
+  private final long startNanos;
+  private boolean isRetryScheduled;
   private boolean isReadingFromLeader;
   private boolean hasGracePeriodEnded;
 
@@ -44,6 +48,7 @@ final class LeaseRead {
     this.metadata = metadata;
     this.distributor = distributor;
     this.database = database;
+    startNanos = loop.getNanos();
   }
 
   CompletableFuture<ClusterMetadata> start() {
@@ -91,11 +96,30 @@ final class LeaseRead {
       }
     } else if (finishedIds.containsAll(holderIds)
         && !(isReadingFromLeader && current.hasVoterMajority(rpc::isResponsive))) {
+      failUnlessReconnecting();
+    }
+  }
+
+  private void failUnlessReconnecting() {
+    if (rpc.hasReturningPeer() && loop.getNanos() - startNanos < CALL_TIMEOUT_NANOS) {
+      if (!isRetryScheduled) {
+        isRetryScheduled = true;
+        loop.schedule(RETRY_DELAY_NANOS, this::repeatFailedPolls);
+      }
+    } else {
       result.completeExceptionally(
           DatabaseException.createUnavailable(
               "The rights cannot be confirmed: this node reaches no metadata leader, and no quorum"
                   + " of any shard whose cached metadata is provably current."));
     }
+  }
+
+  private void repeatFailedPolls() {
+    isRetryScheduled = false;
+    polledIds.removeAll(failedIds);
+    finishedIds.removeAll(failedIds);
+    failedIds.clear();
+    pollHolders();
   }
 
   /**
@@ -133,6 +157,9 @@ final class LeaseRead {
           .whenCompleteAsync(
               (response, failure) -> {
                 finishedIds.add(nodeId);
+                if (failure != null) {
+                  failedIds.add(nodeId);
+                }
                 if (failure == null && response.isProven()) {
                   provenIds.add(nodeId);
                 }

@@ -215,6 +215,16 @@ public final class Rpc implements Network.Listener {
             <= peers.getAll().size();
   }
 
+  /**
+   * Returns whether a node that was down has just answered. After a partition each connection
+   * returns by itself, within the period of its attempts, so the others may be about to follow.
+   */
+  public boolean hasReturningPeer() {
+    long nowNanos = loop.getNanos();
+    return peers.getAll().stream()
+        .anyMatch(peer -> !peer.isDown && FailureDetector.wasRecentlyDown(peer, nowNanos));
+  }
+
   @Override
   public void onMessage(int sourceNodeId, ByteBuf message) {
     PeerState peer = peers.getPeer(sourceNodeId);

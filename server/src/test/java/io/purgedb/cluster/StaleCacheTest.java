@@ -158,6 +158,33 @@ final class StaleCacheTest {
   }
 
   @Test
+  void leaseWaitsForTheOtherConnectionsOnceOneHasReturned() {
+    DatabaseInfo database = createDatabaseOnTheNonVoters();
+    group.network.isolate(5);
+    // A transport without a connection fails its calls at once.
+    group.scheduler
+        .createLoop()
+        .scheduleRepeatedly(
+            Duration.ofMillis(10).toNanos(),
+            () ->
+                IntStream.range(0, 5)
+                    .filter(id -> group.network.isBlocked(5, id))
+                    .forEach(id -> group.network.disconnect(5, id)));
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    group.network.heal();
+    IntStream.range(1, 5).forEach(id -> group.network.block(5, id));
+    group.killNode(1);
+    group.killNode(2);
+    group.scheduler.runFor(Duration.ofMillis(100));
+
+    CompletableFuture<?> read = group.services[5].readFromQuorum(database);
+    group.scheduler.runFor(Duration.ofMillis(1300));
+    group.network.heal();
+
+    assertThat(group.scheduler.await(read)).isNotNull();
+  }
+
+  @Test
   void leaseNeedsNoVoterAndAppliesTheRevocationOfAQuorumPeer() {
     DatabaseInfo database = createDatabaseOnTheNonVoters();
     AccessLeases leases = new AccessLeases(group.services[5], group.scheduler::getNanos);

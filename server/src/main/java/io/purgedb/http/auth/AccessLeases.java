@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AccessLeases {
   private static final long LEASE_NANOS = MetadataService.ACCESS_LEASE.toNanos();
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_CLOSURE_WAIT_SECONDS = 5;
   private static final CompletableFuture<?> VALID = CompletableFuture.completedFuture(null);
 
@@ -125,7 +126,8 @@ public final class AccessLeases {
      */
     synchronized CompletableFuture<?> requestRenewal(
         @Nullable DatabaseInfo database, long nowNanos, long minFenceVersion) {
-      if (nowNanos - renewalStartNanos >= LEASE_NANOS / 2
+      long maxAgeNanos = renewal.isCompletedExceptionally() ? RETRY_DELAY_NANOS : LEASE_NANOS / 2;
+      if (nowNanos - renewalStartNanos >= maxAgeNanos
           || renewalFenceVersion < minFenceVersion) {
         long knownFenceVersion = metadata.getLeaseFence().getVersion();
         renewalStartNanos = nowNanos;

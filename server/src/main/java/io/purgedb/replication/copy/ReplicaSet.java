@@ -163,6 +163,11 @@ public final class ReplicaSet {
     return isMajority(rpc::isReachable);
   }
 
+  /** See {@link Rpc#hasReturningPeer}. */
+  boolean mayRegainQuorum() {
+    return rpc.hasReturningPeer();
+  }
+
   public boolean isMajorityDown() {
     return isMajority(rpc::isDown);
   }

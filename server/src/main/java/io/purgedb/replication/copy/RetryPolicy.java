@@ -71,7 +71,7 @@ public final class RetryPolicy {
   }
 
   private long getTimeoutNanos(ReplicaSet replicaSet) {
-    if (replicaSet.hasReachableQuorum()) {
+    if (replicaSet.hasReachableQuorum() || replicaSet.mayRegainQuorum()) {
       return timeoutNanos;
     }
     return Math.min(
