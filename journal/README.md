@@ -142,6 +142,8 @@ Each entry records one design decision or measurement: the problem, the options 
 
 - [Admission and overload](admission.md)
 - [The CPU scheduler](cpu-scheduler.md)
+- [One CPU budget for long work](cpu-budget.md)
+- [Stalls when a zone fails and returns](zone-return.md)
 - [Headroom for the loss of a node](failover-headroom.md)
 - [Fair shares for queries (G11)](fair-shares.md)
 - [Garbage collector and heap size](garbage-collector.md)

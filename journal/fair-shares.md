@@ -22,7 +22,7 @@ None of the alternatives was built.
 ## Limits
 
 - A user with rights in many databases has a share in each.
-- The queues on the copies are FIFO. Only the permits of the coordinators bound a tenant's part of them.
+- The queues on the copies were FIFO until the [CPU budget](cpu-budget.md) of 0.7.0.
 - The 8,192 request slots of a work class are not divided.
 
 **Tests.** `FairShareTest`, `MemoryShareTest`, and `AdministrationTest.slowQueryIsListedAndCancelledThroughAnotherNode`.

@@ -70,7 +70,7 @@ Coordinators avoid a returned node for only 2 s. After that it answers nothing, 
 
 The model charges each call the same, so it overstates a fallback that divides a node's shards between two copies. That this is the cause on sixty nodes is not confirmed.
 From 0.7.0, a node whose [load report](../placement-width.md) has a query latency above 1 s counts as backlogged while others send notices. With calls held for 5 s, that lowers the median latency in the model from 11.7 to 1.1 s at the full goodput, but the p99 is still 4.2 s.
-A copy that declines sooner is not covered, and no large cluster has run it.
+A copy that declines sooner is [covered by the share of shards that it answers](../zone-return.md). Sixty nodes have run neither.
 
 At 85% of the capacity the model refuses nothing with exponential service times, and up to a fifth for seconds if 5% of the calls take 75% of the time. A queue of a second is then real, so that refusal is the designed one.
 

@@ -158,7 +158,11 @@ public final class RequestResources implements Executor {
 
   /** Completes once the tenant may start work that takes {@code costNanos} on the workers. */
   public CompletableFuture<?> awaitCpuBalance(CpuBudget.AccountId accountId, long costNanos) {
-    return loop.getCpuBudget().awaitBalance(accountId, costNanos, this);
+    CompletableFuture<?> grant = loop.getCpuBudget().awaitBalance(accountId, costNanos, this);
+    // A client can prolong this wait beyond the revocation of its rights.
+    return grant.isDone()
+        ? grant
+        : grant.thenCompose(_ -> Objects.requireNonNull(request).recheckAccess());
   }
 
   /** Runs {@code task} on another thread. Call it on the connection's loop. */

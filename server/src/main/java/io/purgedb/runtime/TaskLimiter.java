@@ -1,10 +1,10 @@
 package io.purgedb.runtime;
 
 import io.purgedb.runtime.scheduler.TenantIds;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.Map;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -36,7 +36,10 @@ public final class TaskLimiter {
     return submitTask(TenantIds.ALL, false, task);
   }
 
-  /** As the other overload. The tenants take turns, and an urgent task precedes all waiting tasks that are not urgent. */
+  /**
+   * As the other overload. The tenants take turns, and an urgent task precedes all waiting tasks
+   * that are not urgent.
+   */
   public <T> CompletableFuture<T> submitTask(
       long tenantId, boolean isUrgent, Supplier<CompletableFuture<T>> task) {
     CompletableFuture<Void> start = new CompletableFuture<>();

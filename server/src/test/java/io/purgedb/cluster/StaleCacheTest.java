@@ -162,7 +162,8 @@ final class StaleCacheTest {
     DatabaseInfo database = createDatabaseOnTheNonVoters();
     group.network.isolate(5);
     // A transport without a connection fails its calls at once.
-    group.scheduler
+    group
+        .scheduler
         .createLoop()
         .scheduleRepeatedly(
             Duration.ofMillis(10).toNanos(),

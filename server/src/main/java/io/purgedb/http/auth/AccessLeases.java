@@ -127,8 +127,7 @@ public final class AccessLeases {
     synchronized CompletableFuture<?> requestRenewal(
         @Nullable DatabaseInfo database, long nowNanos, long minFenceVersion) {
       long maxAgeNanos = renewal.isCompletedExceptionally() ? RETRY_DELAY_NANOS : LEASE_NANOS / 2;
-      if (nowNanos - renewalStartNanos >= maxAgeNanos
-          || renewalFenceVersion < minFenceVersion) {
+      if (nowNanos - renewalStartNanos >= maxAgeNanos || renewalFenceVersion < minFenceVersion) {
         long knownFenceVersion = metadata.getLeaseFence().getVersion();
         renewalStartNanos = nowNanos;
         renewalFenceVersion = knownFenceVersion;

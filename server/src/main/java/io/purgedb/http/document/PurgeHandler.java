@@ -58,9 +58,10 @@ final class PurgeHandler implements Handler {
     CpuBudget.AccountId accountId =
         new CpuBudget.AccountId(
             CpuBudget.Purpose.PURGE, TenantIds.encodeDatabase(request.getDatabase().id()));
-    return checkHolds(request, edits)
-        .thenCompose(
-            _ -> request.getResources().awaitCpuBalance(accountId, edits.size() * NANOS_PER_PURGE))
+    return request
+        .getResources()
+        .awaitCpuBalance(accountId, edits.size() * NANOS_PER_PURGE)
+        .thenCompose(_ -> checkHolds(request, edits))
         .thenCompose(_ -> EditBatch.run(documents, request.getDatabase(), edits))
         .thenApply(outcomes -> createResponse(edits, requireAllSaved(outcomes)));
   }

@@ -3,7 +3,6 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.Future;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
@@ -12,6 +11,7 @@ import io.purgedb.testing.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
 /** After a partition, the connections of a node return at different times. */
@@ -43,7 +43,8 @@ class ReconnectionTest {
     assertThat(reads).allMatch(read -> read.state() == Future.State.SUCCESS);
   }
 
-  private static List<CompletableFuture<?>> startReads(SimulatedCluster cluster, SimulatedNode node) {
+  private static List<CompletableFuture<?>> startReads(
+      SimulatedCluster cluster, SimulatedNode node) {
     return IntStream.range(0, 30)
         .mapToObj(index -> ("document" + index).getBytes(UTF_8))
         .<CompletableFuture<?>>map(
