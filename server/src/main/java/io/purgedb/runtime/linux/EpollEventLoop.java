@@ -33,7 +33,7 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
   static final int MAX_RUNNING_OFFLOAD_COUNT = 64;
 
   private static final long CLOSE_TIMEOUT_SECONDS = 2;
-  private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long TASK_QUANTUM_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
 
   private final PacedIoEventLoop nettyLoop;
   private final ExecutorService offloadExecutor;
