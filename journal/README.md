@@ -192,3 +192,4 @@ Each entry records one design decision or measurement: the problem, the options 
 - [The targets of 0.3.0](targets-0.3.0.md)
 - [Where the time goes on sixty nodes with 400M documents](where-the-time-goes.md)
 - [The CPU of a search on a node with 20M documents](search-at-density.md)
+- [Where a search runs, and how many rounds it takes](search-threads.md)

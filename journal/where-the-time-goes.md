@@ -85,3 +85,44 @@ No phase is within twice its limit, and the main job misses its targets: read p9
 **Question.** With 20M documents on each node, does the new search engine answer 1,600 global searches a second beside the node's share of the requests, with a read p99 of 50 ms, also while a zone is cut off and heals?
 Which values of `read_mode`, `connection_mode`, `search_batching` and `placement_width` are best over a real network? One machine cannot tell: it holds one node of this density, and its nodes share cores and have no network between them.
 Twelve servers are the smallest cluster with several replica sets in which a search costs each node what it costs on sixty.
+
+**Setup.** As in the first paragraph, with twelve servers, two generators, `q=26`, 80M documents, 32,600 requests/s, encryption, and `bench/scripts/write-node-config`. Six nodes hold 7 shards and six hold 6. All files took 18.6 GB on the former
+after the load, and 21.5 GB after 38 minutes of updates. No machine was discarded, and no answer was wrong. `bench host` and `bench table` made the tables.
+
+## First run
+
+*Start* is `0e0f99dc`; some of its files had left the page cache (a quarter on one of two inspected nodes). *Improved* adds the [cache of lists](search-cache.md), [searches on other threads and in one round](search-threads.md), and all files were read once before it.
+Each row is one phase. The columns of cores are means over all twelve servers, the cut-off ones included.
+
+| Phase | Build | Seconds | Computing | Sending | Disk | Stolen | Idle | Why the rest waited; the last machine |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| Load (limit 22 s; the generators ended after 357 and 419) | Start | 423 | 4.4 | 0.6 | 0.1 (27%) | 0.5 | 2.2 | Not measured. The busiest server had 1.1 idle cores |
+| No searches | Start | 20 | 1.5 | 0.7 | 0.2 (26%) | 0.6 | 4.9 | Requests |
+| 1,600 searches/s | Start | 30 | 4.3 | 0.8 | 0.1 (31%) | 0.3 | 2.4 | The loops with two shards, which ran the searches |
+| 2,500 searches/s | Improved | 30 | 4.1 | 0.8 | 0.1 (26%) | 0.4 | 2.6 | Requests |
+| 1,600, a zone cut off | Improved | 48 | 2.9 | 0.5 | 0.1 (19%) | 0.3 | 4.2 | A server with 7 shards and 1.3 stolen cores: 4.8 computing, 1.1 idle |
+| 1,600, 10 s after the heal | Improved | 27 | 3.5 | 0.7 | 0.1 (27%) | 0.4 | 3.1 | Requests |
+
+| Phase | Build | Echo p50, p99 | Read p50, p99 | Seconds over 50 ms | Update p99 | Searches/s | Search p50, p99 | Failed reads, searches |
+|---|---|---|---|--:|--:|--:|---|---|
+| No searches | Start | 4.3, 13 | 13, 29 | 0 of 20 | 35 | | | |
+| 1,600 searches/s | Start | 4.8, 14 | 28, 74 | 30 of 30 | 91 | 996 | 623, 1,376 | 0, 38% |
+| 1,600 searches/s, three phases | Improved | 3.5, 12; 4.2, 16; 2.8, 14 | 16, 45; 18, 44; 15, 43 | 3 of 48 | 59 to 65 | All | 72, 232; 70, 185; 66, 257 | 0, 0 |
+| 2,500 searches/s | Improved | 2.6, 10 | 16, 41 | 1 of 30 | 57 | 2,487 | 74, 242 | 0, 0 |
+| A zone is cut off: the first 11 s | Improved | 2.4, 9 | 16, 53 | 4 of 11 | 285 | 1,302 | 467, timeout | 0.4%, 15% |
+| The next 48 s | Improved | 2.8, 11 | 17, 45 | 6 of 48 | 78 | **1,450** | 444, 979 | 0, **10%** |
+| The heal: the first 10 s | Improved | 2.4, 8 | 15, 41 | 2 of 10 | 59 | 1,614 | 183, 602 | **0.4%**, 0.5% |
+| The next 27 s | Improved | 2.6, 10 | 14, 35 | 0 of 27 | 48 | 1,598 | 57, 164 | 0, 0 |
+
+The generators also sent to the cut-off zone until they ejected it, which explains the timeouts of the first 11 s. In the heal, a returned node answered one read, and then 1,150 requests with 503 for 1.3 s, because it could not confirm the rights.
+
+**The limit.** A median read needs three round trips of the echo, 8 to 13 ms, and took 15 to 18. Overlapping searches share their barriers and index batches, so 2,500 a second cost little more than 1,600; merges moved the CPU by as much.
+
+**Settings,** alternated twice at 700 searches/s on *Start*, as read p50 and p99: `forward` with `shared` 22, 60 and 21, 50; `direct` 19, 56 and 17, 51; `per_worker` 23, 64 and 22, 56; both 21, 67 and 17, 51; `search_batching` 24, 57 and 20, 49.
+At 1,600 offered, batching and `query_routing: nearest` changed the goodput by under 2%. On *Improved*, `direct` gave 15, 43 and 12, 30 against 18, 54 and 19, 49.
+`per_worker` costs 0.3 cores of tunnel and gains nothing here. `direct` wins, but on sixty nodes it doubles the peers of a coordinator, so its default waits for that run.
+
+## Second run
+
+**Question.** Does the product's own code, with the batch path, segment transfer and the CPU budget, keep these figures? Does a wider placement answer all searches while a zone is down, by spreading the slowest server's load?
+How long do the replacement of a node and growth by three nodes take under the main job? Moves and a wider placement need several replica sets at this density, so one machine cannot tell.

@@ -33,6 +33,8 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
   static final int MAX_RUNNING_OFFLOAD_COUNT = 64;
 
   private static final long CLOSE_TIMEOUT_SECONDS = 2;
+
+  /** A read passes several loops, and waits this long at each; see journal/search-threads.md. */
   private static final long TASK_QUANTUM_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
 
   private final PacedIoEventLoop nettyLoop;
