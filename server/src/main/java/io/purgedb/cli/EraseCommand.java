@@ -1,6 +1,7 @@
 package io.purgedb.cli;
 
 import io.purgedb.admin.AdminJson;
+import io.purgedb.erasure.ErasureService;
 import io.purgedb.erasure.ErasureService.DryRun;
 import io.purgedb.erasure.Obligation;
 import io.purgedb.erasure.Receipt;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +31,16 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.util.RawValue;
 
-/** Submits the ids of a file as erasure orders, and follows their receipts, or releases orders. */
+/**
+ * Submits the ids of a file or a selector as erasure orders, and follows their receipts, or
+ * releases orders.
+ */
 @Command(
     name = "erase",
-    description = "Erase the documents whose ids a file lists, and print the receipts.")
+    description =
+        "Erase the documents whose ids a file lists, or the matches of a selector, and print the receipts.")
 final class EraseCommand implements Callable<Integer> {
   /** Leaves room below the 8 MiB limit of a request. */
   private static final int MAX_ORDER_BYTES = 7 << 20;
@@ -42,6 +49,8 @@ final class EraseCommand implements Callable<Integer> {
   private static final Duration POLL_PERIOD = Duration.ofMillis(200);
 
   @Mixin ConnectionOptions connection = new ConnectionOptions();
+
+  @Mixin ScopeOptions scope = new ScopeOptions();
 
   @Parameters(index = "0", paramLabel = "DATABASE", description = "The name of the database.")
   String database = "";
@@ -59,7 +68,7 @@ final class EraseCommand implements Callable<Integer> {
       description = "Kept in the receipt, such as a case number. Required without --dry-run.")
   String reference = "";
 
-  @Option(names = "--dry-run", description = "Count the ids that exist, and erase nothing.")
+  @Option(names = "--dry-run", description = "Count the documents, and erase nothing.")
   boolean isDryRun;
 
   @Option(
@@ -84,6 +93,12 @@ final class EraseCommand implements Callable<Integer> {
   boolean allowsUnknownIds;
 
   @Option(
+      names = "--max-matches",
+      paramLabel = "N",
+      description = "With --selector: erase nothing if more match. Default: ${DEFAULT-VALUE}.")
+  long maxMatchCount = ErasureService.DEFAULT_MAX_MATCH_COUNT;
+
+  @Option(
       names = "--no-standing",
       description = "Release the orders at once, so that the ids can be written again.")
   boolean releasesAtOnce;
@@ -103,12 +118,22 @@ final class EraseCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    String path = "/" + ApiClient.encodeComponent(database) + "/_erasures";
-    if (file != null && releasedOrderIds.isEmpty()) {
+    String path = scope.getPath(database) + "/_erasures";
+    RawValue selector = scope.readSelector();
+    boolean releases = !releasedOrderIds.isEmpty();
+    if (Collections.frequency(List.of(file != null, selector != null, releases), true) != 1
+        || (releases && isDryRun)) {
+      throw new ConfigException(
+          "pass either FILE, --selector FILE, or --release ORDER_ID without --dry-run");
+    }
+    if (!releases && !isDryRun && reference.isBlank()) {
+      throw new ConfigException("--reference is required without --dry-run");
+    }
+    if (file != null) {
       return eraseDocuments(path, file);
     }
-    if (file != null || releasedOrderIds.isEmpty() || isDryRun) {
-      throw new ConfigException("pass either FILE, or --release ORDER_ID without --dry-run");
+    if (selector != null) {
+      return eraseMatches(path, selector);
     }
     try (ApiClient client = connection.createClient()) {
       for (String orderId : releasedOrderIds) {
@@ -127,9 +152,6 @@ final class EraseCommand implements Callable<Integer> {
   }
 
   private int eraseDocuments(String path, Path idFile) throws IOException, InterruptedException {
-    if (!isDryRun && reference.isBlank()) {
-      throw new ConfigException("--reference is required without --dry-run");
-    }
     IdListFile idList = new IdListFile(idFile);
     IdResolver resolver = new IdResolver(idList, idList.readEntries(columnName), isVerbatim);
     try (ApiClient client = connection.createClient()) {
@@ -149,34 +171,48 @@ final class EraseCommand implements Callable<Integer> {
             matchedCount + " of " + entries.size() + " ids exist. Nothing was erased.");
         return 0;
       }
-      List<String> receiptPaths = new ArrayList<>();
-      for (List<String> ids : orders) {
-        String orderId =
-            client
-                .sendJson(
-                    "POST",
-                    path,
-                    Map.of("ids", ids, "reference", reference, "standing", !releasesAtOnce))
-                .required("id")
-                .stringValue();
-        System.err.println(
-            "Order " + orderId + " is accepted, and continues if this command stops.");
-        receiptPaths.add(path + "/" + orderId);
+      return runOrders(
+          client, path, orders.stream().map(ids -> Map.<String, Object>of("ids", ids)).toList());
+    }
+  }
+
+  private int eraseMatches(String path, RawValue selector)
+      throws IOException, InterruptedException {
+    Map<String, Object> order = Map.of("selector", selector, "max_matches", maxMatchCount);
+    try (ApiClient client = connection.createClient()) {
+      if (!isDryRun) {
+        return runOrders(client, path, List.of(order));
       }
-      List<JsonNode> receipts = waitForReceipts(client, receiptPaths);
-      receipts.forEach(EraseCommand::printReceipt);
-      for (JsonNode receipt : receipts) {
-        if (receipt.hasNonNull("error")) {
-          throw new IOException(
-              "order "
-                  + receipt.path("id").asString()
-                  + " failed: "
-                  + receipt.path("error").asString());
-        }
-        explainOutcome(AdminJson.MAPPER.treeToValue(receipt, Receipt.class));
-      }
+      JsonNode preview = client.sendJson("POST", path + "?dry_run=true", order);
+      System.out.println(
+          preview.required("matched_count").asLong() + " documents match. Nothing was erased.");
       return 0;
     }
+  }
+
+  private int runOrders(ApiClient client, String path, List<Map<String, Object>> orders)
+      throws IOException, InterruptedException {
+    List<String> receiptPaths = new ArrayList<>();
+    for (Map<String, Object> targets : orders) {
+      Map<String, Object> order = new HashMap<>(targets);
+      order.putAll(Map.of("reference", reference, "standing", !releasesAtOnce));
+      String orderId = client.sendJson("POST", path, order).required("id").stringValue();
+      System.err.println("Order " + orderId + " is accepted, and continues if this command stops.");
+      receiptPaths.add(path + "/" + orderId);
+    }
+    List<JsonNode> receipts = waitForReceipts(client, receiptPaths);
+    receipts.forEach(EraseCommand::printReceipt);
+    for (JsonNode receipt : receipts) {
+      if (receipt.hasNonNull("error")) {
+        throw new IOException(
+            "order "
+                + receipt.path("id").asString()
+                + " failed: "
+                + receipt.path("error").asString());
+      }
+      explainOutcome(AdminJson.MAPPER.treeToValue(receipt, Receipt.class));
+    }
+    return 0;
   }
 
   private static void printReceipt(JsonNode receipt) {
@@ -184,8 +220,10 @@ final class EraseCommand implements Callable<Integer> {
     System.out.println();
   }
 
-  private static void explainOutcome(Receipt receipt) {
-    if (receipt.matchedCount() == 0) {
+  private void explainOutcome(Receipt receipt) {
+    if (receipt.matchedCount() == 0 && file == null) {
+      System.err.printf("Warning: order %s matched no document.%n", receipt.id());
+    } else if (receipt.matchedCount() == 0) {
       System.err.printf(
           "Warning: order %s matched no document. Of its %s ids, %s never existed, and any others were purged earlier.%n",
           receipt.id(), receipt.targetCount(), receipt.unknownCount());
@@ -197,7 +235,8 @@ final class EraseCommand implements Callable<Integer> {
     }
     if (receipt.standing()) {
       System.err.println(
-          "Writes of the ids get 403 until erase is run with --release " + receipt.id() + ".");
+          "Writes of the %s get 403 until erase is run with --release %s."
+              .formatted(file == null ? "matches" : "ids", receipt.id()));
     }
   }
 
@@ -289,7 +328,7 @@ final class EraseCommand implements Callable<Integer> {
   private static String formatProgress(List<Receipt> receipts, Receipt slowest) {
     long purgedCount = receipts.stream().mapToLong(Receipt::purgedCount).sum();
     long targetCount = receipts.stream().mapToLong(Receipt::targetCount).sum();
-    int filledWidth = (int) (BAR_WIDTH * purgedCount / targetCount);
+    int filledWidth = (int) (BAR_WIDTH * purgedCount / Math.max(1, targetCount));
     String line =
         "[%s%s] %d/%d %s"
             .formatted(

@@ -2,14 +2,16 @@ package io.purgedb.cli;
 
 import static io.purgedb.cli.ApiClient.MAPPER;
 
+import io.purgedb.selector.JsonTrees;
 import io.purgedb.transfer.ApiException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,13 +20,19 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.util.RawValue;
 
-/** Copies {@code _all_docs}, page by page, into a JSON Lines file. */
+/**
+ * Copies {@code _all_docs}, page by page, or the result of a {@code _find} into a JSON Lines file.
+ */
 @Command(
     name = "export",
     description = "Write the winning revision of each document as JSON Lines.")
 final class ExportCommand implements Callable<Integer> {
   private record Row(String id, byte[] json, boolean hasAttachments) {}
+
+  private record Match(String id, String revision) {}
 
   private static final int MAX_PAGE_ROW_COUNT = 10_000;
   private static final int MAX_PAGE_BYTES = 32 << 20;
@@ -33,19 +41,20 @@ final class ExportCommand implements Callable<Integer> {
 
   @Mixin DatabaseOutputOptions options = new DatabaseOutputOptions();
 
+  @Mixin ScopeOptions scope = new ScopeOptions();
+
   private final Progress progress = new Progress("Documents exported");
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    RawValue selector = scope.readSelector();
     try (ApiClient client = connection.createClient();
         OutputFile file = options.openFile()) {
       String instance = readInstance(client);
-      for (List<Row> rows = readPage(client, "");
-          !rows.isEmpty();
-          rows = readPage(client, rows.getLast().id())) {
-        for (Row row : rows) {
-          writeDocument(client, row, file.getStream());
-        }
+      if (selector == null) {
+        writeAllDocuments(client, file.getStream());
+      } else {
+        writeMatches(client, selector, selector, file.getStream());
       }
       if (!readInstance(client).equals(instance)) {
         throw new IOException(options.database + " was deleted or replaced during the export");
@@ -61,10 +70,64 @@ final class ExportCommand implements Callable<Integer> {
   }
 
   private String readInstance(ApiClient client) throws IOException, InterruptedException {
-    return Retries.callWithRetries(
-            () -> client.getJson("/" + ApiClient.encodeComponent(options.database)))
+    return Retries.callWithRetries(() -> client.getJson(scope.getPath(options.database)))
         .required("instance_start_time")
         .asString();
+  }
+
+  private void writeAllDocuments(ApiClient client, OutputStream output)
+      throws IOException, InterruptedException {
+    for (List<Row> rows = readPage(client, "");
+        !rows.isEmpty();
+        rows = readPage(client, rows.getLast().id())) {
+      for (Row row : rows) {
+        if (row.hasAttachments()) {
+          tryWriteWithAttachments(client, row.id(), "", output);
+        } else {
+          output.write(row.json());
+          finishLine(output);
+        }
+      }
+    }
+  }
+
+  /**
+   * Writes the matches of {@code query}, which is {@code selector} or a part of its matches. Pages
+   * could omit a document whose indexed values change, so this reads one response. The attachments
+   * follow its end, because the node closes a response that stays unread.
+   */
+  private void writeMatches(ApiClient client, RawValue selector, Object query, OutputStream output)
+      throws IOException, InterruptedException {
+    byte[] request =
+        MAPPER.writeValueAsBytes(Map.of("selector", query, "limit", Integer.MAX_VALUE));
+    String path = scope.getPath(options.database) + "/_find";
+    List<Match> matchesWithAttachments = new ArrayList<>();
+    try (InputStream body =
+            Retries.callWithRetries(
+                () -> client.openStream("POST", path, BodyPublishers.ofByteArray(request)));
+        JsonParser parser = MAPPER.createParser(body)) {
+      while (parser.nextToken() != null) {
+        if (parser.hasToken(JsonToken.START_OBJECT)
+            && parser.streamReadContext().getParent().inArray()) {
+          ByteArrayOutputStream line = new ByteArrayOutputStream();
+          if (copyDocument(parser, line)) {
+            JsonNode document = JsonTrees.parseWithRawNumbers(line.toByteArray());
+            matchesWithAttachments.add(
+                new Match(document.path("_id").asString(), document.path("_rev").asString()));
+          } else {
+            line.writeTo(output);
+            finishLine(output);
+          }
+        }
+      }
+    }
+    for (Match match : matchesWithAttachments) {
+      // A newer revision may belong to another person, so the selector tests it again.
+      if (!tryWriteWithAttachments(client, match.id(), "&rev=" + match.revision(), output)) {
+        List<Object> conditions = List.of(selector, Map.of("_id", match.id()));
+        writeMatches(client, selector, Map.of("$and", conditions), output);
+      }
+    }
   }
 
   /**
@@ -101,25 +164,26 @@ final class ExportCommand implements Callable<Integer> {
     return rows;
   }
 
-  private void writeDocument(ApiClient client, Row row, OutputStream output)
+  /** A row has only the stubs of attachments. Returns false if the revision no longer exists. */
+  private boolean tryWriteWithAttachments(
+      ApiClient client, String id, String parameters, OutputStream output)
       throws IOException, InterruptedException {
-    if (!row.hasAttachments()) {
-      output.write(row.json());
-    } else {
-      // A row has only the stubs of attachments.
-      try (InputStream body =
-              openStream(client, ApiClient.encodeComponent(row.id()) + "?attachments=true");
-          JsonParser fullParser = MAPPER.createParser(body)) {
-        fullParser.nextToken();
-        copyDocument(fullParser, output);
-      } catch (ApiException error) {
-        if (error.getStatus() == 404) {
-          return;
-        }
-        throw new IOException(
-            "line " + (progress.getCount() + 1) + ": " + error.getMessage(), error);
+    try (InputStream body =
+            openStream(client, ApiClient.encodeComponent(id) + "?attachments=true" + parameters);
+        JsonParser parser = MAPPER.createParser(body)) {
+      parser.nextToken();
+      copyDocument(parser, output);
+    } catch (ApiException error) {
+      if (error.getStatus() == 404) {
+        return false;
       }
+      throw new IOException("line " + (progress.getCount() + 1) + ": " + error.getMessage(), error);
     }
+    finishLine(output);
+    return true;
+  }
+
+  private void finishLine(OutputStream output) throws IOException {
     output.write('\n');
     progress.addCount(1);
   }
@@ -153,8 +217,8 @@ final class ExportCommand implements Callable<Integer> {
 
   private InputStream openStream(ApiClient client, String suffix)
       throws IOException, InterruptedException {
-    String resource = "/" + ApiClient.encodeComponent(options.database) + "/" + suffix;
+    String resource = scope.getPath(options.database) + "/" + suffix;
     return Retries.callWithRetries(
-        () -> client.openStream("GET", resource, HttpRequest.BodyPublishers.noBody()));
+        () -> client.openStream("GET", resource, BodyPublishers.noBody()));
   }
 }

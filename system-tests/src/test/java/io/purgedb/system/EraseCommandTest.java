@@ -8,6 +8,8 @@ import io.purgedb.system.harness.TestNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -93,6 +95,46 @@ class EraseCommandTest {
       assertThat(Launcher.readFile(logFile)).contains("not valid in the locale's encoding");
       assertThat(references).isEmpty();
     }
+  }
+
+  @Test
+  void exportsAndErasesTheMatchesOfASelectorInOnePartition() throws IOException {
+    node.sendUntilDefinite("PUT", "/clinics?q=2&partitioned=true", null);
+    String scan = Base64.getEncoder().encodeToString(new byte[6_000]);
+    Map<String, Object> attachments = Map.of("scan", Map.of("data", scan));
+    node.putDocument("/clinics/c1:a", Map.of("patient", "Zoë", "_attachments", attachments));
+    node.putDocument("/clinics/c1:b", Map.of("patient", "Zoë", "rows", List.of(Map.of("n", 1))));
+    node.putDocument("/clinics/c1:c", Map.of("patient", "other", "_attachments", attachments));
+    node.putDocument("/clinics/c2:a", Map.of("patient", "Zoë"));
+    Path selectorFile = directory.resolve("selector.json");
+    Files.writeString(selectorFile, "\uFEFF{\r\n \"patient\": \"Zoë\"\r\n}\r\n\r\n");
+    String selector = "--selector=" + selectorFile;
+
+    assertThat(exportLines("--partition=c1", selector))
+        .satisfiesExactly(
+            line -> assertThat(line).contains("\"c1:b\"", "\"rows\":[{\"n\":1}]"),
+            line -> assertThat(line).contains("\"c1:a\"", scan));
+    assertThat(exportLines(selector)).hasSize(3).noneMatch(line -> line.contains("other"));
+    assertThat(exportLines("--partition=c1")).hasSize(3).noneMatch(line -> line.contains("c2:"));
+
+    assertThat(node.runCommand(0, "erase", "clinics", selector, "--dry-run"))
+        .contains("3 documents match");
+    assertThat(node.runCommand(1, "erase", "clinics", "--partition=c1", "--reference=r"))
+        .contains("either FILE");
+    node.runCommand(1, "erase", "clinics", selector, "--reference=r", "--max-matches=2");
+    assertThat(listValues("/clinics/_all_docs", "id")).hasSize(4);
+    node.runCommand(
+        0, "erase", "clinics", "--partition=c1", selector, "--reference=r", "--until-saved");
+    assertThat(listValues("/clinics/_all_docs", "id")).containsExactly("c1:c", "c2:a");
+  }
+
+  private List<String> exportLines(String... options) throws IOException {
+    Path file = directory.resolve("export.jsonl");
+    List<String> arguments =
+        new ArrayList<>(List.of("export", "clinics", file.toString(), "--overwrite"));
+    arguments.addAll(List.of(options));
+    node.runCommand(0, arguments.toArray(String[]::new));
+    return Files.readAllLines(file);
   }
 
   private String writeIdFile(String content) throws IOException {
