@@ -222,14 +222,14 @@ class DiskFaultTest {
     scenario.network.holdMessagesUnless((sourceId, _, _) -> sourceId != second.id);
 
     CompletableFuture<EditRequest> response = scenario.client.sendEdit(scenario.first, edit);
-    scenario.scheduler.runUntil(() -> !second.disk.findFilesContaining(marker).isEmpty());
+    scenario.scheduler.runUntil(() -> second.disk.containsText(marker));
     scenario.scheduler.await(second.call(store::awaitSync));
     scenario.scheduler.await(second.call(store::compact));
     scenario.scheduler.runUntil(() -> !store.isRewriting());
     assertThat(second.disk.findFilesContaining(marker))
         .noneMatch(path -> path.startsWith("/data/worker0/store"));
     // An index may have flushed the terms. It erases its files after the store reported the damage.
-    scenario.scheduler.runUntil(() -> second.disk.findFilesContaining(marker).isEmpty());
+    scenario.scheduler.runUntil(() -> !second.disk.containsText(marker));
     assertThat(response).isNotDone();
     scenario.network.holdMessagesUnless((_, _, _) -> true);
     scenario.network.releaseHeldMessages();
