@@ -168,6 +168,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Operator mistakes and reported state in `faults`](operator-faults.md)
 - [The deterministic simulator](simulator.md)
 - [Reliability and duration of the test suite](test-reliability.md)
+- [Why the test suite failed on a slower machine, and how its steps are ordered](test-suite-time.md)
 - [The simulator and its fixtures as modules](test-support-module.md)
 
 ## Measurements and release checks
