@@ -154,6 +154,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [CPU per request in 0.5.0](request-cpu.md)
 - [The request path under load](request-path.md)
 - [The first seconds after a restart](restart-latency.md)
+- [Where a restart spends its time](restart-time.md)
 - [Catch-up and moves with slow round trips](slow-round-trips.md)
 - [The write tail](write-tail.md)
 

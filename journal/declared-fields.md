@@ -18,4 +18,5 @@ A wrong guess: a new database is not empty once it has a design document. Its sh
 | A hidden document for each reference and order, as for partitions | Receipts without one come from earlier releases, old backups and standbys. A wrong claim that the list is complete would hide a receipt |
 | **List all ids, and remember the hash of each erased order's reference** | Chosen. It stores nothing, and cannot miss an order |
 
-The first search on a node still reads all receipts, in pages of 4,096, and each later one lists all ids. So this is not the constant-time index that was asked for. It was not timed.
+The first search on a node still reads all receipts, in pages of 4,096, and each later one lists all ids. So this is not the constant-time index that was asked for.
+With 3,000 orders at `q=128` on one node of a busy machine, the first search took 0.47 s and later ones 0.06 to 0.18 s. The former scan, which a filter by state still uses, took 0.47 s and then 0.15 to 0.30 s.

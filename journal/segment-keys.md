@@ -38,6 +38,7 @@ A start takes the union of both files, and then destroys what the log no longer 
 
 - The key id first had 32 bits. Those two bytes failed three simulated tests, all for one seed with segments of 1 KiB. One has a log of five segments on a full disk, where the live records then left too little for a read repair.
   Two flip a bit in a marker, which now spanned two files, so they silently injected no fault; they now assert that they did. The id went back to 16 bits, which keeps the former 9 bytes for each record. The first test's margin remains that small.
+- A fourth test waited for such a marker in single files, saw it only after an index had flushed it, and so held a write beyond its timeout. It now searches across adjacent segments.
 - The tests' decryption of a file in place assumed one key, and failed for a file that starts within a record's metadata.
 
 ## Not measured

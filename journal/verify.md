@@ -54,6 +54,8 @@ also answers 503, for each of its copies: with two copies at a time, 8 shards to
 With pair terms, `verify` took 427 and 502 µs for each copy, against 127 and 85 in 0.6.0 (three nodes, 150,000 documents of 1.5 KB, a busy machine, not alternated). The suspect was the pair of hash tables that `PairAudit` builds for each document.
 A profile gave those 7.5%. The table of paired words had 21%, and most of the collector's 17%: fastutil's `LongArrayList.size(int)` grows to exactly that size, so each word copied the array. Small segments, as in the tests, did not show it.
 
+With geometric growth and presized tables, three alternating runs took 168, 187 and 201 µs, against 336, 350 and 384 before. The two changes were not measured apart. The rest of the distance to 0.6.0 is probably the audit of pairs, values and score bounds, and its compilation.
+
 ## Sequential reads
 
 The earlier study measured 19 s for cached files, and 95 s for uncached ones after updates, with six times the live bytes read. Its prototype scanned a log into range digests at 0.37 µs for each record, and 5.1 with a checksum of the content.
@@ -65,3 +67,6 @@ The earlier study measured 19 s for cached files, and 95 s for uncached ones aft
 | **Join the sequential pass of `--quick` first, and then load as before** | Chosen. The checks are unchanged |
 
 It helps only while the log fits in the page cache. A larger one is read once more, and then at random as before.
+
+**Its gain is unproven.** With the files evicted, 150,000 documents took 24, 39 and 41 s with the pass, and 15, 40 and 39 s without; the CPU was 189, 206 and 212 µs against 198, 238 and 217.
+The machine's load average was about 100, so those runs waited for cores and not for the disk. A run on an idle machine was lost to its time limit.
