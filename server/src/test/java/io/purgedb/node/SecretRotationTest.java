@@ -59,14 +59,14 @@ final class SecretRotationTest {
           for (int readerId = 0; readerId < NODE_COUNT; readerId++) {
             cluster.waitUntilAvailable(readerId, "/records/absent");
           }
-          LocalCluster.Reply reply = cluster.sendGet(nodeId, Map.of("Cookie", cookie), "/_uuids");
+          LocalCluster.Reply reply = useSession(cluster, nodeId, cookie);
           reply.expectStatus(200);
           cookie = reply.findHeader("Set-Cookie") == null ? cookie : parseCookie(reply);
         }
       }
 
       assertThat(readKeys(cluster)).isEqualTo(receiptKey);
-      cluster.sendGet(0, Map.of("Cookie", firstCookie), "/_uuids").expectStatus(401);
+      useSession(cluster, 0, firstCookie).expectStatus(401);
       assertThat(original.computeMarkerDirectory()).doesNotExist();
       assertThat(NodeConfigFile.read(cluster.getConfigFile(0)).computeMarkerDirectory())
           .isDirectoryContaining("glob:**/probe");
@@ -105,6 +105,18 @@ final class SecretRotationTest {
 
       revokeKey(cluster, later).expectStatus(404);
       assertThat(revokeKey(cluster, earlier).expectStatus(200).path("former_keys")).isEmpty();
+    }
+  }
+
+  /** Waits until the metadata group, which lists the logouts, has a leader again. */
+  private static LocalCluster.Reply useSession(LocalCluster cluster, int nodeId, String cookie)
+      throws Exception {
+    while (true) {
+      LocalCluster.Reply reply = cluster.sendGet(nodeId, Map.of("Cookie", cookie), "/_uuids");
+      if (reply.getStatus() != 503) {
+        return reply;
+      }
+      Thread.sleep(20);
     }
   }
 
