@@ -128,7 +128,12 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
   private CompletableFuture<?> endReplacements(DatabaseInfo database, String designId, Edit edit) {
     return edit instanceof Edit.Purge
         ? replacer.dropPredecessors(database, designId)
-        : replacer.switchReadyIndexes(database, index -> index.designDocumentId().equals(designId));
+        : switchReadyIndexes(database, designId);
+  }
+
+  private CompletableFuture<?> switchReadyIndexes(DatabaseInfo database, String designId) {
+    return replacer.switchReadyIndexes(
+        database, index -> index.designDocumentId().equals(designId));
   }
 
   /**
@@ -298,7 +303,10 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
                   return index != null
                       ? CompletableFuture.completedFuture(index)
                       : synchronize(database, designId)
-                          .thenApply(current -> getIndex(current, designId, name, type));
+                          .thenCompose(
+                              current ->
+                                  switchReadyIndexes(database, designId)
+                                      .thenApply(_ -> getIndex(current, designId, name, type)));
                 }
               }
               throw createMissingIndexError();

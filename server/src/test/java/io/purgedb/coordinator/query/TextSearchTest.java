@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.cluster.IndexReplacements;
 import io.purgedb.index.analysis.TextAnalyzer;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
@@ -133,9 +134,13 @@ class TextSearchTest {
     cluster.write(DESIGN_ID, NOTE_INDEX);
     assertThat(getIds(cluster.await(startSearch(1, "asthma", 5)))).containsExactly("a");
     cluster.write(DESIGN_ID, CITY_INDEX);
-    assertThat(getFields()).containsExactly(List.of("city"));
+    assertThat(IndexReplacements.listServing(cluster.getDatabase().indexes()))
+        .extracting(IndexDefinition::fields)
+        .containsExactly(List.of("city"));
     assertThat(getIds(cluster.await(startSearch(2, "asthma", 5)))).isEmpty();
     assertThat(getIds(cluster.await(startSearch(2, "berlin", 5)))).containsExactly("a");
+    cluster.scheduler.runFor(Duration.ofSeconds(80));
+    assertThat(getFields()).containsExactly(List.of("city"));
     cluster.delete(DESIGN_ID);
     assertThat(getFields()).isEmpty();
     assertThat(cluster.awaitFailure(startSearch(3, "berlin", 5)).getStatus()).isEqualTo(404);
