@@ -51,7 +51,7 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [J17](bugs/J17-access-log-queue-is-unbounded.md) | An unwritable access log fills the heap | **fixed** | `AccessLogWriterTest.unwritableLogDropsTheEntriesAboveItsBoundAndAddsAGap` |
 | [K23](bugs/K23-connections-purge-audit-and-logout.md) | Several accounts take all connections | **fixed** | `ConnectionTableTest.severalAccountsTogetherExcludeNoOther` |
 | [G11](fair-shares.md) | A user has a fair share in each database | **speed** | |
-| [J18](bugs/leases-after-suspend.md) | A pause that the clocks miss extends a lease | fixed for `_security` in 0.7.0; **open** for users | `LeaseFenceTest`, `FencedResponseTest`, `AuthorizerTest.expectedFailureChangedUserIsRefusedAfterAPauseThatTheClockOmits`† |
+| [J18](bugs/leases-after-suspend.md) | A pause that the clocks miss extends a lease | fixed for `_security` in 0.7.0; **open** for users and settings | `LeaseFenceTest`, `FencedResponseTest`, `StaleCacheTest.expectedFailureLeaseExpiresDuringAPauseThatTheClockOmits`†, `AuthorizerTest.expectedFailureChangedUserIsRefusedAfterAPauseThatTheClockOmits`† |
 | [J19](bugs/R15-pouchdb-views-keep-purged-rows.md) | PouchDB keeps purged ids and bodies | **fixed** with `indexeddb` | `pouchdb-purges.test.js`: "retains no purged id or key in its views and its log of purges" |
 | [J20](bugs/C12-searches-collapse-in-overload.md) | Global searches collapse in an overload | **open** during a heal; otherwise fixed | `QueryOverloadTest.expectedFailureOverloadDuringAHealCostsOnlyTheCapacityOfThatZone`†, `overloadCostsOnlyTheExcess` |
 | [J21](bugs/C1-order-stays-saved-after-reshard.md) | Orders stay `saved` after a restore and a `reshard` | **fixed** | `SplitPartitionRuleTest.ordersStandAndFinishAfterARestoreAndARecreation` |

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.cluster.MetadataCommand.DeleteDatabase;
 import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
 import io.purgedb.http.auth.AccessLeases;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
@@ -95,9 +96,29 @@ final class StaleCacheTest {
     assertUnavailable(() -> group.scheduler.await(leases.awaitLease(database)));
   }
 
+  /** A route that answers from the cached metadata exchanges no message. */
+  @Test
+  void expectedFailureLeaseExpiresDuringAPauseThatTheClockOmits() {
+    DatabaseInfo database = createDatabaseOnTheNonVoters();
+    AccessLeases leases = revokeDuringHiddenPause(database);
+
+    KnownBugs.expectFailure(
+        "J18", () -> assertUnavailable(() -> group.scheduler.await(leases.awaitLease(database))));
+  }
+
   @Test
   void firstResponseOfAPeerVoidsALeaseThatOutlastedAPauseWhichTheClockOmits() {
     DatabaseInfo database = createDatabaseOnTheNonVoters();
+    AccessLeases leases = revokeDuringHiddenPause(database);
+
+    callPeerWithoutMetadata(5, 4);
+
+    assertThat(getSecurity(5)).isNull();
+    assertUnavailable(() -> group.scheduler.await(leases.awaitLease(database)));
+  }
+
+  /** Returns the leases of node 5, whose clock omits the pause. */
+  private AccessLeases revokeDuringHiddenPause(DatabaseInfo database) {
     AtomicLong pauseNanos = new AtomicLong();
     AccessLeases leases =
         new AccessLeases(group.services[5], () -> group.scheduler.getNanos() - pauseNanos.get());
@@ -112,10 +133,7 @@ final class StaleCacheTest {
 
     assertThat(getSecurity(0)).isEqualTo(REVOKED);
     assertThat(getSecurity(5)).isNull();
-    callPeerWithoutMetadata(5, 4);
-
-    assertThat(getSecurity(5)).isNull();
-    assertUnavailable(() -> group.scheduler.await(leases.awaitLease(database)));
+    return leases;
   }
 
   @Test
