@@ -178,6 +178,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Compatibility and the release archive of 0.5.0](compatibility-0.5.0.md)
 - [Dropping feature level 5, and the upgrade from 0.6.0](feature-level-7.md)
 - [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
+- [Promise check of 0.7.0](promise-check-0.7.0.md)
 - [Release check of 0.6.0](release-check-0.6.0.md)
 - [Do the bugs of 0.3.0 and 0.4.0 stay fixed?](earlier-bugs-0.6.0.md)
 - [The bugs that release 0.5.0 documented](documented-bugs.md)
