@@ -69,7 +69,7 @@ The last two runs searched the files for all 50,779 and 30,522 texts. The two be
 | T700 | `search-files` reported no match for a padded or quoted id, for input in Latin-1, and for a text that a client had sent with JSON escapes | Fixed and verified. A text across two chunks of an attachment is a documented limit |
 | T705 | `text=hypertension` found `hypotension` | Fixed and verified: only a word that no document has is corrected |
 | T701 | `search-files` took one pass for each text, and did not finish the texts of one run in over three minutes for 74 MB | Fixed and verified: 50,779 texts took about a minute |
-| T706 | Over 256 words of `text` got an error with an offset into an internal query, and the synonym rule `a =>` was accepted | Fixed; the limit is documented |
+| T706 | Over 256 words of `text` got an error with an offset into an internal query, the synonym rule `a =>` was accepted, and the manual omitted that proximity counts the boundary of an array element | Fixed, or documented |
 | T703 | `restore --keep` returns a purged document that has a creation token and a stemmed backup | Open, as part of [N410](bugs/N410-keep-returns-purged-content.md), with an expected-failure test |
 
 Only the run with both releases, large attachments and an order showed T704. A sweep of all features through a mixed cluster takes two minutes, and is the cheapest check of a new format.
@@ -80,6 +80,8 @@ The brute force first disagreed with the scores by up to 2%. The manual was impr
 
 | Test | Verdict |
 |---|---|
-| `IndexFixture` without the search cache, `MetadataStateMachineTest`, `RepositoryTest`, `RandomRestoreTest`, `LaterOrderFilterTest`, `OverlappingOrderTest` | As strict |
+| `IndexFixture` without the search cache, `MetadataStateMachineTest`, `RepositoryTest`, `RandomRestoreTest`, `LaterOrderFilterTest`, `OverlappingOrderTest`, `DiskFaultTest`, `LostDiskTest`, `SearchAfterCatchUpTest` | As strict |
+| `TextSearchTest.definitionsFollowUpdateDeletionAndPurgeOfTheDesignDocument` | As strict, given that a replaced index now remains for a minute |
+| The test of J18 in `StaleCacheTest` | Weaker, because it first delivers a peer's response. The former expected failure was restored beside it |
 | `OperatorMistakeTest.loseBothInstancesOfAWrite` | Stricter |
 | `EncryptedStoreTest.compactionDestroysTheKeysOfAFileBeforeItsReuse` | It had dropped the final purge and its assertion, which were then restored |
