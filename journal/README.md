@@ -102,6 +102,9 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Score bounds, bitmaps and the execution of a search](search-execution.md)
 - [A cache for searches, and what else lowered their CPU](search-cache.md)
 - [Searches as clinicians type them](clinical-search.md)
+- [Plain text, stems, synonyms and names by sound](typed-search.md)
+- [Replacing an index without an outage](index-replacement.md)
+- [One feed for consumers](event-feed.md)
 - [An oracle and a second engine check the searches](search-checks.md)
 - [One read of a record for all indexes](shared-index-reads.md)
 - [Searches on large indexes](search-at-scale.md)
