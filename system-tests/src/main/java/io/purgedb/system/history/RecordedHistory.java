@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -33,6 +34,7 @@ public final class RecordedHistory {
   public static final List<String> DESIGN_IDS = List.of(DESIGN_ID, JSON_INDEX_ID, VIEW_DESIGN_ID);
 
   private final List<RecordedExchange> exchanges;
+  private final Map<Kind, List<RecordedExchange>> exchangesByKind;
   private final List<RecordedExchange> alonePeriods;
   private final List<RecordedOrder> orders;
   private final Map<String, Set<RecordedDocument>> documentsBySubject = new HashMap<>();
@@ -41,6 +43,9 @@ public final class RecordedHistory {
   /** The exchanges of each client must be in the order in which it sent them. */
   public RecordedHistory(List<RecordedExchange> exchanges) {
     this.exchanges = exchanges;
+    exchangesByKind =
+        exchanges.stream()
+            .collect(Collectors.groupingBy(RecordedExchange::kind, Collectors.toUnmodifiableList()));
     alonePeriods =
         listExchanges(Kind.NODE_STATE).stream()
             .filter(
@@ -75,7 +80,7 @@ public final class RecordedHistory {
   }
 
   public List<RecordedExchange> listExchanges(Kind kind) {
-    return exchanges.stream().filter(exchange -> exchange.kind() == kind).toList();
+    return exchangesByKind.getOrDefault(kind, List.of());
   }
 
   /** Includes the orders that were refused, or whose outcome is unknown. */
