@@ -3,7 +3,7 @@
 ## Problem
 
 `bin/test` took 20 to 23 minutes at 0.6.0, and 32 at `0e0f99dc`. On a second machine with 32 cores it took 54 minutes, and four tests failed: two of `ErasureTest`, one of `StatusPageTest`,
-and one scenario, whose name the retained output lacked. The conformance tests, which ran in the first nine minutes, took as long there as here (488 against 503 s).
+and the scenario `faults`. The conformance tests, which ran in the first nine minutes, took as long there as here (488 against 503 s).
 So that machine was slow only in the later phase, in which five clusters and four simulator processes ran at once.
 
 ## The four failures
@@ -12,9 +12,11 @@ So that machine was slow only in the later phase, in which five clusters and fou
 |---|---|---|---|
 | `ErasureTest`, twice | The product. An erasure pass whose index lags for a tenth of the deadline rewrote every segment with a superseded document, even without a purge. The test first requires the superseded terms in the files | The output showed only terms of second revisions, in `2.segment`. On two cores, a node had the same file and the test hung in a search. `laggingViewRewritesNoSegmentWithoutAPurge` fails without the fix | That pass includes superseded documents only after a purge |
 | `StatusPageTest` | Probably a missed click. The driver computes coordinates and then clicks them, and the tables above the form change their height with each update | A button moved by 32 to 210 px, several times within two seconds of a click. The miss itself was not reproduced, and a 503 for the order would have looked the same | The test presses Enter, and waits for the page to accept the order |
-| A scenario | Unknown; probably `faults` or `topology` without enough CPU | See below | The order of the steps. No limit, rate or seed of a scenario changed |
+| `faults` | The product. `PacedRewrite` paused for nine times the duration of its last run, which includes the wait for an index that is being rebuilt | The history shows 16 selector orders still `saved` two minutes after the load had ended. One worker of a node that had just been rolled back owed `erase_index` for over 100 s without load, and then went on. The length of the pause is inferred, since no log records it | A run counts with at most 3 s plus the time of its files at 8 MiB/s. With 2 s, the pause ended before the move that `AuditProgressTest` needs within it, in 2 of 8 seeds. No limit, rate or seed of a scenario changed |
 
 The first guess for `ErasureTest`, a decrypting file search that is too slow or misses files, was wrong. In `faults` that search took 13% of the samples of the test's own process.
+
+The retained output did not name the scenario, and the guess was a timeout for lack of CPU. Such timeouts exist, as the next table shows, but that run had none: its directory turned up later, and the history had the answer.
 
 ### Scenarios with too few cores
 
@@ -43,6 +45,9 @@ The first 70 s of `faults --rewrites --rate=100`, on 8 idle cores, three alterna
 | The same with `-Xms64m` and C1 only | 26,391 to 27,067 | 25.9 to 27.5 s | 403 to 412 |
 
 So `faults` keeps six or seven cores busy in both releases, and its duration depends on what else runs.
+
+It had grown from about 700 to 1,121 s in its checker. The new check of `unconfirmed_consumers` scanned the whole history for each receipt, and had not finished a history of 273,000 requests after 230 s.
+The history is now indexed by the kind of its exchanges, and that check takes 13 s for 239,000 requests.
 
 ## Where the CPU goes
 

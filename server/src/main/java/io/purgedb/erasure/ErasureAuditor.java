@@ -111,7 +111,9 @@ final class ErasureAuditor {
 
   ErasureAuditor(WorkerParts parts) {
     this.parts = parts;
-    logRewrite = new PacedRewrite(parts.loop(), parts.store()::compact);
+    logRewrite =
+        new PacedRewrite(
+            parts.loop(), () -> parts.store().getDiskUsage().logBytes(), parts.store()::compact);
   }
 
   Report auditGroups(Request request) {

@@ -27,7 +27,9 @@ public final class FieldPreparation {
 
   public FieldPreparation(WorkerParts parts) {
     this.parts = parts;
-    rewrite = new PacedRewrite(parts.loop(), this::rewriteFiles);
+    rewrite =
+        new PacedRewrite(
+            parts.loop(), () -> parts.store().getDiskUsage().logBytes(), this::rewriteFiles);
   }
 
   /** Schedules a rewrite if a declared field is not complete in {@code copy}. */

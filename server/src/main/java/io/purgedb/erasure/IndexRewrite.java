@@ -16,7 +16,11 @@ final class IndexRewrite {
   private boolean includesAllDocuments;
 
   IndexRewrite(WorkerParts parts, long databaseId) {
-    rewrite = new PacedRewrite(parts.loop(), () -> startRun(parts.indexes(), databaseId));
+    rewrite =
+        new PacedRewrite(
+            parts.loop(),
+            () -> parts.indexes().getErasure().computeSizeBytes(databaseId),
+            () -> startRun(parts.indexes(), databaseId));
   }
 
   CompletableFuture<Void> requestRun(ShardId shard, ErasurePlanner.Plan plan) {

@@ -43,6 +43,14 @@ public final class IndexErasure {
     return rewriteIndexes(databaseId, index -> index.eraseFormerStates(ordinalsByShard));
   }
 
+  /** Returns the size of the files that {@link #compact} may rewrite. */
+  public long computeSizeBytes(long databaseId) {
+    return table.indexesByPath.values().stream()
+        .filter(index -> index.databaseId == databaseId)
+        .mapToLong(index -> index.segments.parts.getDiskSizeBytes())
+        .sum();
+  }
+
   private CompletableFuture<Void> rewriteIndexes(
       long databaseId, Function<ManagedIndex, CompletableFuture<Void>> rewrite) {
     List<CompletableFuture<Void>> passes = new ArrayList<>();

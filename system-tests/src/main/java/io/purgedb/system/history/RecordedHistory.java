@@ -45,7 +45,8 @@ public final class RecordedHistory {
     this.exchanges = exchanges;
     exchangesByKind =
         exchanges.stream()
-            .collect(Collectors.groupingBy(RecordedExchange::kind, Collectors.toUnmodifiableList()));
+            .collect(
+                Collectors.groupingBy(RecordedExchange::kind, Collectors.toUnmodifiableList()));
     alonePeriods =
         listExchanges(Kind.NODE_STATE).stream()
             .filter(
