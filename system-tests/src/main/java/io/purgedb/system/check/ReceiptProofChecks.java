@@ -43,6 +43,7 @@ final class ReceiptProofChecks {
         "signature",
         ReceiptSigner.isAuthentic(receipt.json().asObject(), publicKey),
         "that of the receipt key");
+    members.checkEqual("key_id", ReceiptSigner.computeKeyId(publicKey));
     checkPresence(members, "digest_key", true);
     DigestKey key = DigestKey.parseHex(members.getMember("digest_key").asString(""));
     if (order.getSubject() != null) {

@@ -413,7 +413,7 @@ final class HistoryBuilder {
     Object receipt =
         createReceipt("running")
             .put("reference", reference)
-            .without(List.of("database", "digest_key", "signature"));
+            .without(List.of("database", "digest_key", "key_id", "signature"));
     return addExchange(Kind.ORDER_LIST, "", null, 200, Map.of("erasures", List.of(receipt)));
   }
 

@@ -57,6 +57,7 @@ final class ReceiptCases {
           createCase(BY_SELECTOR, "erased", "target_digest", DIGEST),
           createCase(BY_SELECTOR, "saved", "selector_digest", DIGEST),
           createCase(BY_IDS, "saved", "digest_key", DIGEST),
+          createCase(BY_IDS, "saved", "key_id", "0".repeat(16)),
           createCase(BY_IDS, "saved", "signature", "AAAA"),
           createCase(BY_IDS, "saved", "shards", List.of()),
           createCase(BY_SELECTOR, "saved", "shards", List.of(0, 1)),
