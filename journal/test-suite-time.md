@@ -70,7 +70,7 @@ An archive needs a training run after each build, and was not adopted. It remain
 ## Decision
 
 - `bin/test` builds once without the static analysis, which gets its own directory. Four sequences then run side by side: `faults` and then the system tests; the other scenarios, with `topology` last;
-  the unit tests and then the simulator; the conformance tests and then the static analysis. By the figures above, that needs about 20 cores at a time instead of 30.
+  the unit tests and then the simulator; the conformance tests and then the static analysis. By the figures above, that needs about 20 cores at a time instead of 30. The system tests mostly wait, and pass with 2.5 cores for each cluster, so six run at once.
 - Starting every step at once should end about three minutes earlier, but would take CPU from `faults` again.
 - The nodes of the system tests run with C1 only and `-Xms64m`. With 2.5 cores for each cluster, `RepositoryTest` then took 250 s and `PurgeTest` 162 s, against 403 and 273 s in the former full run.
   `MainWorkloadTest` took longer, 129 against 86 s. The scenarios keep the options of production, since C1 saved `faults` only 8% of its CPU.
