@@ -4,6 +4,26 @@
 On twelve machines under the main job, reading and decrypting cached files was 45% of the engine's samples, planning phrases 43% and verifying them 24% (the shares overlap).
 
 **Result.** The engine takes 0.53 instead of 0.94 ms on one worker with 5M documents, and then 6% less with more bitmaps. Most of that is a cache of decrypted lists, which intersections use in place.
+On the whole node, a search takes 3.14 ms instead of 5.09. **The target of 3.5 ms is met by the median, and 2 ms is missed.**
+
+## The whole node
+
+`bin/measure-density` as in the [earlier measurement](search-at-density.md#method), with the steps `closed:0:30:10 target:533:2:12`, on an otherwise idle AMD EPYC guest with 32 cores. `0e0f99dc` and `69b9b0fb` alternated three times, each on its own load.
+The second commit has all changes of this entry, and also runs large searches on other threads, so its gain is not that of the cache alone. No request failed, no answer was wrong, and steal time was at most 0.1%.
+
+| Measure | `0e0f99dc` | `69b9b0fb` |
+|---|---|---|
+| **CPU for a search at 533 a second, ms** | 5.31, 4.75, 5.09 | **3.55, 3.11, 3.14** |
+| Of that on the event loops, ms | 3.71, 3.58, 3.76 | 1.18, 1.07, 1.10 |
+| p99 of phrases at that rate, ms | 27.9, 24.2, 24.8 | 8.6, 8.0, 8.3 |
+| p99 of the echo, ms | 3.3, 2.7, 2.8 | 1.5, 1.2, 1.4 |
+| CPU for a search in the closed loop, ms | 4.11, 4.27, 4.23 | 2.56, 2.50, 2.51 |
+| Searches a second in the closed loop, on up to 32 cores | 1,230, 1,206, 1,173 | 4,625, 4,629, 4,827 |
+| CPU of the load, s, once | 1,475 | 1,384 |
+| Data directory, GB | 17.71 | 17.75 |
+
+The engine is now about 1.9 ms, on the offload threads. The other 1.1 ms on the loops are the request, the buffers of four workers, the hand-offs and the ten hits; that part was not profiled.
+The closed loop before the measured step warmed the cache with about 150,000 searches, which is five minutes of the main job. A cold cache was not measured.
 
 ## The cache
 
