@@ -262,10 +262,14 @@ class ErasureTest {
   }
 
   private void assertRetainedDocuments() {
+    List<String> markers =
+        retained.stream()
+            .flatMap(document -> Stream.of(document.bodyMarkers().getLast(), document.idMarker()))
+            .toList();
     for (TestNode node : cluster.getNodes()) {
+      assertThat(findFiles(node, markers)).containsOnlyKeys(markers);
       for (MarkedDocument document : retained) {
         String marker = document.bodyMarkers().getLast();
-        assertThat(findFiles(node, List.of(marker, document.idMarker()))).hasSize(2);
         assertThat(
                 node.sendUntilDefinite("GET", database.getPath(document.getId()), null)
                     .expectStatus(200)
