@@ -126,3 +126,38 @@ At 1,600 offered, batching and `query_routing: nearest` changed the goodput by u
 
 **Question.** Does the product's own code, with the batch path, segment transfer and the CPU budget, keep these figures? Does a wider placement answer all searches while a zone is down, by spreading the slowest server's load?
 How long do the replacement of a node and growth by three nodes take under the main job? Moves and a wider placement need several replica sets at this density, so one machine cannot tell.
+
+Build `2e46d846` ran on other machines, first at `placement_width` 8, and after a new load at the default of 2. No answer was wrong.
+**During width 2, one generator's host stole 2.4 to 4.1 of its 8 cores,** and its bare echo took up to 5.7 s. So those rows give both generators, and then the other one alone, which sent half of the load.
+One server lost 2.7 cores at width 8, and 1.2 at width 2.
+
+| Phase | Seconds | Computing | Sending | Stolen | Idle | Searches/s | Failed searches | Both: echo p99; read p50, p99; search p99 | The healthy generator: the same; seconds over 50 ms |
+|---|--:|--:|--:|--:|--:|--:|--:|---|---|
+| Width 2, from 20 s after the first search | 30 | 3.3 | 0.6 | 0.3 | 3.6 | 1,590 | 0.1% | 5,636; 25, 1,311; 1,008 | 5; 11, **61**; **508**; 9 |
+| The next phase | 29 | 3.3 | 0.7 | 0.3 | 3.6 | 1,596 | 0 | 3,031; 24, 1,147; 758 | 4; 10, 37; **255**; 3 |
+| A zone is cut off: the first 11 s | 11 | 2.8 | 0.5 | 0.2 | 4.4 | 1,354 | 12% | 586; 15, 322; timeout | 4; 10, **139**; timeout; 5 |
+| The rest of the split | 43 | 2.7 | 0.5 | 0.1 | 4.6 | 1,581 | 1.5% | 41; 13, 75; 639 | 4; 10, **56**; **602**; 10 |
+| The heal: the first 10 s | 10 | 3.4 | 0.8 | 0.2 | 3.4 | 1,626 | 0 | 20; 13, 47; 455 | 6; 11, 38; **447**; 0 |
+| The next phase | 28 | 3.1 | 0.7 | 0.2 | 3.9 | 1,602 | 0 | 112; 14, 95; 189 | 5; 10, 27; 161; 0 |
+| 2,500 offered; the slow generator fell behind | 18 | 4.0 | 0.8 | 0.2 | 2.8 | 2,397 | 0 | 75; 15, 88; 573 | 4; 11, 36; 340; 2 |
+| A node is killed, emptied and rebuilt | 120 | 3.4 | 0.8 | 0.2 | 3.4 | 1,546 | 3.5% | 83; 16, 116; 995 | 5; 11, 43; **991**; 8 |
+| After it | 20 | 3.1 | 0.7 | 0.2 | 3.9 | 1,602 | 0 | 40; 13, 53; 114 | 4; 10, 21; 101; 0 |
+| Three nodes are added | 290 | 3.0 | 0.7 | 0.2 | 3.9 | 1,596 | 0.05% | 48; 13, 56; 277 | 4; 10, 25; 238; 0 |
+| Width 8, two phases | 59 | 3.8 | 0.9 | 0.4 | 2.8 | 1,600 | 0 | 15; 15, 59 and 53; 324 and 266 | |
+| Width 8, the rest of the split | 43 | 2.8 | 0.6 | 0.4 | 4.2 | 1,536 | 4.6% | 21; 17, 154; 975 | |
+| Width 8, the heal's first 10 s | 10 | 3.9 | 0.9 | 0.4 | 2.6 | 1,659 | 0.2% | 15; 16, 69; 762 | |
+
+| Operation, at width 2 | Took | Release 0.6.0, under a tenth of the searches | Limit | The tail |
+|---|--:|--:|---|---|
+| Load of 80M documents, by generator | 202 and 383 s | 365 s | 22 s | The slower generator used the server with the most steal, and had steal itself. 3.2 cores idled |
+| Rebuild of 19.8 GB, from the restart | 120 s | 363 s | A raw copy of 21.1 GB between two of the machines took 53 s: **2.4 times** for the same bytes | The copies served after 87, 112 (2), 114 (2), 117 and 120 s, so few regain their third copy early |
+| Growth by three nodes: 15 moves | 290 s | 640 s | About 35 s for each target's 14 GB: **8 times** | Five moves ran at a time. Half had finished after about 170 s |
+
+**Findings.**
+
+- The 503s of the first run's heal are gone.
+- Width 8 showed no gain, and took about 0.7 more cores. Its slowest server was slower, so the comparison is weak. The default stays 2.
+- Steering did not take the clients off the server that lost 2.7 cores, whose URL had the highest read p99 in most inspected seconds.
+- The compiler took 0.2 to 0.3 cores for over a minute after the first search, and again after the split. It probably explains the first phase; that was not confirmed.
+- While a zone is down, single seconds have a read p99 of 240 to 450 ms through every URL. The cause is unknown. A stall of a remaining copy cannot be hedged then.
+- The generator kept sending about one `_changes` a second to ejected URLs in the first run. The cause is unknown.
