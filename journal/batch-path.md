@@ -27,9 +27,9 @@ Nor would it make a batch atomic, because anti-entropy and read repair move sing
 | Option | Result |
 |---|---|
 | [Offers between the feeders](shared-index-reads.md) alone | In a load the three indexes lose step, and each reads by itself |
-| Retain every write, up to 32 MB for each worker | In the profile, reads fell from 6.4% to 3.9%, and garbage collection rose from 10% to 16%. Lagging indexes kept the budget full, and most documents expired unused |
+| Retain every write, up to 32 MB for each worker | In the profile, reads fell from 6.4% to 3.9%, and garbage collection rose from 10% to 16%. Lagging indexes probably kept the budget full |
 | **Retain only bulk writes, only while the indexes are within 2,048 writes, and start a batch in the writes' class after every 256** | **Built** |
-| The same for single writes | They wait a second or more, so that one batch covers a hot document's updates. Their reads are 1.8% of the main workload on twelve machines, and 2.5% on three nodes, which bounds the gain |
+| The same for single writes | They wait a second or more, so that one batch covers a hot document's updates. Their whole batches are 1.8% of the main workload on twelve machines, and their reads 2.5% on three nodes, which bounds the gain |
 
 A document is found by its update sequence, so a purge needs to remove nothing. It leaves memory within two seconds.
 
