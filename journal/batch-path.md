@@ -60,6 +60,8 @@ The host withheld the most CPU in the third run of "compression once" and of "bo
 - The small load became 9% slower. The cause was not determined: it is mostly warm-up, and the old path may end with deferred changes that are not counted.
 - **The target of 70 µs is missed.** Flushes, analysis and insertion are the largest part that remains, and only one copy indexing for all would remove them. A [segment](segment-transfer.md) costs its source over a quarter of that.
 
+A later build, with other changes to the posting format, took 141 to 147 µs in a run whose host withheld more CPU. It had no control, so it neither shows nor excludes a regression.
+
 The field index fingerprinted names and values byte by byte, which was 3% of a load on twelve machines. It now takes eight bytes at a time, with a secret factor, because a public mixing function lets a client construct colliding words. All rows above include that.
 
 ## Refusals
@@ -76,5 +78,7 @@ Each JSON index had Jackson decode the whole document into a string. The members
 | Before, 100,000 documents | 46; 3.6 | 263; 14.6 |
 | After | 28; 2.4 | 101; 7.9 |
 | After, 400,000 documents | 18; 6.5 | 73; 19.9 |
+
+On the idle machine, with 1M documents, one index took 15 µs and 2.0 to 2.2 s, and twenty 58 to 65 µs and 6.7 to 9.4 s.
 
 Twenty now cost about four times one, so **a hundred in three times the time of one is still missed.** A further index takes 3 µs, of which 40% are its scan. One table of member offsets for all indexes of a batch is the next step.

@@ -53,6 +53,23 @@ Each of these has a mutation in `SegmentMutations`, and all 11 are detected by t
 **The target's CPU fell to a quarter, and the time at 1M did not move.** A worker ran three imports at a time, each on one core of its source, and a feeder learned of new records only at its next poll, up to a second later.
 It now runs six, and the first records wake it. The row of the sources omits their work after the last copy served; the script now includes it.
 
+A later run had both changes, together with others to the posting format and heaps of 8 GB. The host withheld 0.5 to 1.6 cores.
+
+| Three runs | 100,000 | 1M | 1M at 8,000 requests/s |
+|---|--:|--:|--:|
+| All copies serve, s | 0.6-0.9 | 3.2-3.5 | 4.4-5.5 |
+| All indexes are ready, s | 1.3-1.7 | 4.4-4.5 | 5.5-8.0 |
+| Raw copy with the indexes, s | 0.4 | 2.9-3.2 | |
+| Target's CPU, µs for each document | 44-59 | 21-23 | 39-44 |
+| Both sources' CPU, to the end | 219-232 | 45-48 | 78-100 |
+| Read p99 of the worst second, ms | | | 53, 35, 15 |
+
+- At 1M the time is 1.4 to 1.5 times the raw copy, or 340 MB/s. **600 MB/s is missed,** and the records alone take longer than that allows.
+- **Much of the work moved to the sources:** all three nodes take 68 µs instead of 95. The prototype's 7.5 µs did not hold for segments with pair terms.
+- **At 100,000 documents the total rose,** from about 215 to 275 µs. The sources had everything in buffers, which they flushed, and their compilers were cold.
+- The worst second had been 14 to 17 ms with local indexing, in another run. The run with 53 ms also lost the most CPU to its host, and no echo was recorded, so the cause is open. The exports use up to three cores for each worker of a source.
+- Nothing ran at 20M documents, on uncached data, or between machines.
+
 ## Many shards in one index
 
 A source reads the whole dictionary of a segment for each shard in it. In a profile with 2 to 4 shards in an index, a third of the export was spent in skipping other shards' postings, so it now skips their pages. That gain was not measured by itself.
