@@ -47,6 +47,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Rebuilds and moves by stored records](record-transfer.md)
 - [Index segments for a new copy](segment-transfer.md)
 - [The batch path: what a load can save](batch-path.md)
+- [Containers and Kubernetes](containers.md)
 - [Nodes that return after they were declared lost](lost-nodes.md)
 - [Two copies that lost saved state](lost-state.md)
 - [Documents with many conflicts or covers](many-conflicts.md)

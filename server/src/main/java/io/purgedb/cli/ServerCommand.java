@@ -9,6 +9,7 @@ import io.purgedb.runtime.linux.CoreDumps;
 import io.purgedb.runtime.linux.NativeLibraries;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,9 @@ final class ServerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     CoreDumps.disableDumps();
+    // A recreated container has a new address, and for a moment none.
+    Security.setProperty("networkaddress.cache.ttl", "0");
+    Security.setProperty("networkaddress.cache.negative.ttl", "0");
     NodeConfig config = NodeConfigFile.read(configFile);
     NativeLibraries.loadLibraries();
     HeapSizer.start(config.cluster().workerCount());

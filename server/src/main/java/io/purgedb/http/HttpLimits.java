@@ -38,6 +38,10 @@ public record HttpLimits(
         1 << 20);
   }
 
+  public HttpLimits withIdleTimeout(Duration timeout) {
+    return new HttpLimits(maxConnectionCount, maxInFlightRequestCount, memoryTimeout, timeout);
+  }
+
   /** Bounds the waiting change feeds, so that they leave connections for other requests. */
   int getMaxFeedCount() {
     return maxConnectionCount - maxConnectionCount / 4;

@@ -52,6 +52,12 @@ public final class ServerRoutes {
                 .get()
                 .thenApply(reason -> metadata.findLossReason().or(() -> reason))
                 .thenApply(ServerRoutes::describeHealth));
+    // The answer needs every worker's loop, but no other node: a restart would repair nothing else.
+    routes.add(
+        HttpMethod.GET,
+        "/_live",
+        Access.PUBLIC,
+        _ -> unavailabilityReason.get().thenApply(_ -> describeHealth(Optional.empty())));
 
     routes.add(HttpMethod.GET, "/_all_dbs", Access.SERVER_ADMIN, this::listDatabases);
 

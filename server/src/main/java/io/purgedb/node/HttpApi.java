@@ -23,7 +23,6 @@ import io.purgedb.http.AccessRecorder;
 import io.purgedb.http.AuditLog;
 import io.purgedb.http.Authorizer;
 import io.purgedb.http.DatabaseRoutes;
-import io.purgedb.http.HttpLimits;
 import io.purgedb.http.HttpLoops;
 import io.purgedb.http.HttpServer;
 import io.purgedb.http.RouteTable;
@@ -200,7 +199,7 @@ final class HttpApi {
         new Authorizer(routes, authenticator, metadata, Set.copyOf(config.security().corsOrigins()))
             .setAccessRecorder(accessRecorder),
         tls,
-        HttpLimits.DEFAULT,
+        config.tuning().httpLimits(),
         admin.getRunningQueries());
   }
 

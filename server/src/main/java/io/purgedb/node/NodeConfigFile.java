@@ -73,12 +73,16 @@ public final class NodeConfigFile {
    * @throws ConfigException with the file and the setting in its message
    */
   public static NodeConfig read(Path file) throws IOException {
+    return read(file, System.getenv());
+  }
+
+  static NodeConfig read(Path file, Map<String, String> environment) throws IOException {
     if (!Files.exists(file)) {
       throw new ConfigException(file + " does not exist");
     }
     String text = readText(file);
     try {
-      return convertYaml(file, parseYaml(file, text));
+      return convertYaml(file, parseYaml(file, text), environment);
     } catch (ConfigException failure) {
       Matcher space = NO_BREAK_SPACE.matcher(text);
       throw space.find()
@@ -89,9 +93,11 @@ public final class NodeConfigFile {
     }
   }
 
-  private static NodeConfig convertYaml(Path file, ObjectNode root) {
-    addDefaults(root);
+  private static NodeConfig convertYaml(
+      Path file, ObjectNode root, Map<String, String> environment) {
     try {
+      new EnvironmentValues(environment).expandReferences(root);
+      addDefaults(root);
       readSecretFile(file, root.path("cluster"), "secret");
       readSecretFile(file, root.path("cluster"), ALTERNATE_SECRET);
       addMissing(root.path("cluster"), Map.of(ALTERNATE_SECRET, ""));

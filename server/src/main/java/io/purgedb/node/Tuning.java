@@ -2,6 +2,7 @@ package io.purgedb.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.purgedb.coordinator.document.WriteRouting;
+import io.purgedb.http.HttpLimits;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.replication.copy.ReplicationConfig.Expiry;
@@ -19,13 +20,18 @@ import tools.jackson.databind.node.ObjectNode;
  * @param weightPort the port of the {@link io.purgedb.http.WeightAgent}, or 0 for none
  */
 public record Tuning(
-    ObjectNode source, Worker.Config worker, WriteRouting writeRouting, int weightPort) {
+    ObjectNode source,
+    Worker.Config worker,
+    WriteRouting writeRouting,
+    int weightPort,
+    HttpLimits httpLimits) {
   /** The top-level keys of {@code node.yaml} that belong to this record. */
   static final List<String> KEYS =
       List.of(
           "erasure_deadline",
           "write_routing",
           "weight_port",
+          "http_idle_timeout",
           "storage",
           "checkpoint_expiry",
           "catch_up");
@@ -70,8 +76,11 @@ public record Tuning(
                 .withMaxSilenceNanos(expiry.maxSilence().toNanos()));
     WriteRouting writeRouting = reader.readEnum("write_routing", WriteRouting.LOCAL_COPY);
     int weightPort = reader.readInteger("weight_port", 0, 0, NodeConfig.MAX_PORT);
+    Duration idleTimeout =
+        reader.readDuration("http_idle_timeout", HttpLimits.DEFAULT.idleTimeout(), "10s", "1d");
     reader.checkAllSettingsKnown();
-    return new Tuning(source, worker, writeRouting, weightPort);
+    return new Tuning(
+        source, worker, writeRouting, weightPort, HttpLimits.DEFAULT.withIdleTimeout(idleTimeout));
   }
 
   /** Returns {@link #worker} with one worker's part of the node's compression threshold. */

@@ -126,7 +126,9 @@ final class ServerRoutesTest {
         client.writeText(route.method() + " " + path + " HTTP/1.1\r\n" + header + "\r\n");
         Reply reply = route.method().name().equals("HEAD") ? client.readHead() : client.readReply();
 
-        assertThat(reply.status()).as(route.toString()).isEqualTo(path.equals("/_up") ? 200 : 401);
+        assertThat(reply.status())
+            .as(route.toString())
+            .isEqualTo(path.equals("/_up") || path.equals("/_live") ? 200 : 401);
         assertThat(reply.headers().containsKey("WWW-Authenticate"))
             .isEqualTo(reply.status() == 401);
       }
@@ -171,6 +173,7 @@ final class ServerRoutesTest {
     Reply reply = client.sendRequest("GET", "/_up");
     assertThat(reply.status()).isEqualTo(503);
     assertThat(reply.getString("reason")).isEqualTo("recovering");
+    assertThat(client.sendRequest("GET", "/_live").status()).isEqualTo(200);
   }
 
   @Test

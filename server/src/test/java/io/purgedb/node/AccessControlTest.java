@@ -104,6 +104,7 @@ final class AccessControlTest {
     assertThat(publicRoutes)
         .containsExactlyInAnyOrder(
             "GET /_up",
+            "GET /_live",
             "GET /_session",
             "POST /_session",
             "DELETE /_session",

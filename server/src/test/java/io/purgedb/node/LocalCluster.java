@@ -165,7 +165,12 @@ final class LocalCluster implements AutoCloseable {
     Path configFile = getConfigFile(nodeId);
     NodeConfig file = NodeConfigFile.read(configFile);
     Tuning tuning =
-        new Tuning(file.tuning().source(), workerConfig, file.tuning().writeRouting(), 0);
+        new Tuning(
+            file.tuning().source(),
+            workerConfig,
+            file.tuning().writeRouting(),
+            0,
+            file.tuning().httpLimits());
     NodeConfig config =
         new NodeConfig(
             file.nodeId(),
