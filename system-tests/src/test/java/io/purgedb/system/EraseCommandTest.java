@@ -128,6 +128,22 @@ class EraseCommandTest {
     assertThat(listValues("/clinics/_all_docs", "id")).containsExactly("c1:c", "c2:a");
   }
 
+  @Test
+  void refusesASelectorWithARepeatedMember() throws IOException {
+    createDatabase("repeated");
+    Path selectorFile = directory.resolve("selector.json");
+    Files.writeString(selectorFile, "{\"$or\":[{\"_id\":\"p1\"}],\"$or\":[{\"_id\":\"p2\"}]}");
+    String selector = "--selector=" + selectorFile;
+    Path exportFile = directory.resolve("export.jsonl");
+
+    assertThat(node.runCommand(1, "erase", "repeated", selector, "--reference=r", "--until-saved"))
+        .contains("is not a selector", "$or");
+    assertThat(node.runCommand(1, "export", "repeated", exportFile.toString(), selector))
+        .contains("is not a selector", "$or");
+    assertThat(exportFile).doesNotExist();
+    assertThat(listValues("/repeated/_all_docs", "id")).containsExactly("p1", "p2", "p3");
+  }
+
   private List<String> exportLines(String... options) throws IOException {
     Path file = directory.resolve("export.jsonl");
     List<String> arguments =
