@@ -22,9 +22,15 @@ The checker itself had no test with an injected defect.
 | `ee911c63` | 6, direct reads, width 4, batched searches | Pauses, cut and stalled links, an empty disk, a rollback, moves with a kill | 84,585 | 14,274 | 0 |
 | `35d70dba` | 3 | Four empty disks with segment transfer, two index replacements, a compaction, a key rotation, a rollback, a kill of all | 122,552 | 18,424 | 0 |
 | `ea3049af` | 3, with an event consumer | Backups on the nodes with a kill or a pause, an empty disk, the consumer's expiry, a secret rotation, a reshard, a kill of all | 129,926 | 12,566 | 0 |
+| `69b9b0fb` | 3, compressed, with attachments, batches and a view | Upgrade from 0.6.0, the raise, encryption of one node, two empty disks, a kill of all | 38,817 | 4,769 | 0 |
+| `69b9b0fb` | 3, with 612,000 documents on each worker, and batches | Repeated pauses, a compaction with a kill, an empty disk | 16,853 | 1,262 | 0 |
+| `c7efbfb3` | 3, compressed, with batches and a view | An empty disk, a rollback | 12,540 | 1,101 | 0 |
 
-In the last run the consumer's mirror equalled the database, and each of 24,000 documents that the repository restored had a state from the time of its backup.
-The last two runs searched the files for all 50,779 and 30,522 texts. The two before searched for samples of 1,000.
+At `ea3049af` the consumer's mirror equalled the database, and each of 24,000 documents that the repository restored had a state from the time of its backup.
+From `35d70dba` on, each run searched the files for all of its 6,504 to 50,779 texts. The two runs before searched for samples of 1,000.
+
+In both runs of `69b9b0fb`, on six cores, the last orders became `erased` about 165 s after the cluster had converged, and owed `erase_index` meanwhile. The checker allowed 180 s after `verify`, so it reported nothing.
+That fits the pause after a slow rewrite, which `d46a7623` has since bounded. The smaller run of `c7efbfb3` took 38 s.
 
 ## Checked
 
@@ -33,7 +39,7 @@ The last two runs searched the files for all 50,779 and 30,522 texts. The two be
 | Saved writes survive, reads and queries are current, and a purged revision never returns, also during transfers | |
 | Copies and indexes converge | |
 | No file holds a document once its receipt says `erased`, or after `erasure_deadline` | Also searched between the faults; for a replaced index; and for superseded matches with `_erasure_fields` declared early, late, with a gap, and across a reshard or restore |
-| Matches, order, paging, counts, ranges and BM25 are those of the manual | 480 random queries at `35d70dba` against a brute force over 20,000 documents, after a load, purges, a compaction and a restart. 900 earlier queries, some in partitions, agreed in all but the scores, for which the brute force was still wrong |
+| Matches, order, paging, counts, ranges and BM25 are those of the manual | 480 random queries at `35d70dba` against a brute force over 20,000 documents, after a load, purges, a compaction and a restart, and 240 at `c7efbfb3` on three nodes with partitions. 900 earlier queries, some in partitions, agreed in all but the scores, for which the brute force was still wrong |
 | Plain text, stems, phonetics and synonyms | About 80 cases from the manual and 300 random texts. A blocked, purged or foreign document does not change `fuzzy_terms` |
 | A held revision outlasts restores, and is erased with its hold (D402, D382, D313) | 25 random histories over three one-node clusters, with purges, further orders, replaced holds and reshards |
 | A receipt names unconfirmed consumers and repositories (F603, F604, R317) | 17 and 3 variants. After `restore --replace` of another cluster's file, a receipt omits that cluster's repository, as the manual says |
@@ -55,7 +61,7 @@ The last two runs searched the files for all 50,779 and 30,522 texts. The two be
 
 ## Not checked
 
-- Compressed proposals, the hand-over of bulk writes to the indexes, the transfer of view segments (`edd793c4`), and every later change.
+- Containers, and every change after `c7efbfb3`.
 - Placement width 8, `connection_mode: per_worker`, adding and removing nodes, power loss, and damaged sectors.
 - Standbys (M451), buckets, key services, the status page (F602), D318, F607, F608, F609 and J18.
 - The 10 seconds for bodies, and every promise about latency or throughput.
@@ -64,6 +70,7 @@ The last two runs searched the files for all 50,779 and 30,522 texts. The two be
 
 | Id | Symptom | State |
 |---|---|---|
+| T707 | `erase --selector` dropped a repeated member of its file, and erased 20 documents where 10 matched both conditions. `export --selector` widened in the same way. It is F602 in a new command | Found last; this check did not verify a fix |
 | T704 | At feature level 6, one attachment above 4 KiB through an upgraded node made both nodes of 0.6.0 exit, in a database with a selector order. The request for its chunks carried a tree marker of level 7 | Fixed and verified. The upgrade test had no such write |
 | T702 | An order that waited for a consumer became `erased` without `unconfirmed_consumers` once its database was deleted | Fixed and verified |
 | T700 | `search-files` reported no match for a padded or quoted id, for input in Latin-1, and for a text that a client had sent with JSON escapes | Fixed and verified. A text across two chunks of an attachment is a documented limit |
