@@ -116,6 +116,7 @@ Each entry records one design decision or measurement: the problem, the options 
 ## Backup, restore and standby
 
 - [Backup repository](backup-repository.md)
+- [The nodes run the shards of a backup and of a restore](backups-on-the-nodes.md)
 - [Keeping the purges of a deleted database](database-deletion.md)
 - [A released order after a restore](discarded-history.md)
 - [The merge of a rejoin](rejoin-merge.md)
