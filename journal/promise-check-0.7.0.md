@@ -70,7 +70,7 @@ That fits the pause after a slow rewrite, which `d46a7623` has since bounded. Th
 
 | Id | Symptom | State |
 |---|---|---|
-| T707 | `erase --selector` dropped a repeated member of its file, and erased 20 documents where 10 matched both conditions. `export --selector` widened in the same way. It is F602 in a new command | Found last; this check did not verify a fix |
+| T707 | `erase --selector` dropped a repeated member of its file, and erased 20 documents where 10 matched both conditions. `export --selector` widened in the same way. It is F602 in a new command | [Fixed](bugs/T707-selector-file-loses-a-repeated-member.md); its author, not this check, ran the script again |
 | T704 | At feature level 6, one attachment above 4 KiB through an upgraded node made both nodes of 0.6.0 exit, in a database with a selector order. The request for its chunks carried a tree marker of level 7 | Fixed and verified. The upgrade test had no such write |
 | T702 | An order that waited for a consumer became `erased` without `unconfirmed_consumers` once its database was deleted | Fixed and verified |
 | T700 | `search-files` reported no match for a padded or quoted id, for input in Latin-1, and for a text that a client had sent with JSON escapes | Fixed and verified. A text across two chunks of an attachment is a documented limit |
