@@ -86,7 +86,7 @@ No phase is within twice its limit, and the main job misses its targets: read p9
 Which values of `read_mode`, `connection_mode`, `search_batching` and `placement_width` are best over a real network? One machine cannot tell: it holds one node of this density, and its nodes share cores and have no network between them.
 Twelve servers are the smallest cluster with several replica sets in which a search costs each node what it costs on sixty.
 
-**Setup.** As in the first paragraph, with twelve servers, two generators, `q=26`, 80M documents, 32,600 requests/s, encryption, and `bench/scripts/write-node-config`. Six nodes hold 7 shards and six hold 6. All files took 18.6 GB on the former
+**Setup.** As in the first paragraph, with twelve servers, two generators, `q=26`, 80M documents, 32,600 requests/s, encryption, and the settings that `bench/scripts/write-node-config` writes. Six nodes hold 7 shards and six hold 6. All files took 18.6 GB on the former
 after the load, and 21.5 GB after 38 minutes of updates. No machine was discarded, and no answer was wrong. `bench host` and `bench table` made the tables.
 
 ## First run
